@@ -1,6 +1,7 @@
 package dev.tern.core.activation;
 
 import dev.tern.api.spi.ActorType;
+import dev.tern.api.spi.Answer;
 import dev.tern.core.ActorId;
 import dev.tern.core.Check;
 import dev.tern.core.shard.CallAttempt;
@@ -13,9 +14,15 @@ import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.shard.WakePacer;
 import dev.tern.core.state.StoredState;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * An actor, or a copy of one, while something is happening to it: loading, saving, waiting, or
@@ -35,12 +42,22 @@ public abstract class Activation implements PendingWork.Chore {
 
   private static final int AWAKE_OVERHEAD_BYTES = 4 << 10;
 
+  private static final Logger LOG = LoggerFactory.getLogger(Activation.class);
+  private static final Answer IS_DAMAGED =
+      new Answer.Refused(
+          Answer.Cause.STORE_UNAVAILABLE,
+          "the actor's row in the store is damaged; see the log of its host");
+
   private enum Phase {
     UNLOADED,
     LOADING,
+    /** What the store has cannot be read, so no turn is ever run, and nothing is saved over it. */
+    DAMAGED,
     READY,
     RESTING
   }
+
+  private record Deferred(Runnable turn, Runnable ifDamaged) {}
 
   protected final Shard shard;
   protected final HostContext site;
@@ -51,7 +68,11 @@ public abstract class Activation implements PendingWork.Chore {
   private Phase phase = Phase.UNLOADED;
   private boolean hasOutbox;
   private boolean awaitsWake;
-  private @Nullable List<Runnable> deferred;
+  private @Nullable List<Deferred> deferred;
+
+  /** The callbacks of {@link #whileAwake} that have yet to run. */
+  private @Nullable Set<AtomicReference<?>> awaited;
+
   private StoredState image = StoredState.ABSENT;
   private boolean imageChanged;
 
@@ -122,6 +143,11 @@ public abstract class Activation implements PendingWork.Chore {
     return null;
   }
 
+  /** Whether to rest now although {@link #unfinished}. It must then see to its being woken. */
+  protected boolean putAway() {
+    return false;
+  }
+
   /** Whether it has yet to run what came due while it was not awake. */
   protected boolean hasWorkDue() {
     return false;
@@ -141,15 +167,26 @@ public abstract class Activation implements PendingWork.Chore {
     if (postponed != null) {
       postponed.cancel();
     }
+    if (awaited != null) {
+      awaited.forEach(it -> it.set(null));
+    }
   }
 
   /** Runs a turn, once the actor is loaded. Turns run in the order submitted. */
   public final void submit(Runnable turn) {
-    submit(CallAttempt.NO_PLACE, turn);
+    submit(CallAttempt.NO_PLACE, turn, () -> {});
   }
 
-  /** The same, for a call with a {@linkplain CallAttempt#place place} in a backlog. */
-  public final void submit(int place, Runnable turn) {
+  /** The same, for a call. */
+  public final void submit(CallAttempt attempt, Runnable turn) {
+    submit(attempt.place(), turn, loaded() ? () -> {} : () -> attempt.answer(IS_DAMAGED));
+  }
+
+  private void submit(int place, Runnable turn, Runnable ifDamaged) {
+    if (damaged()) {
+      ifDamaged.run();
+      return;
+    }
     if (phase == Phase.READY) {
       usedLately = true;
       pins++;
@@ -163,17 +200,28 @@ public abstract class Activation implements PendingWork.Chore {
     }
     // Beyond the bound, a call runs out of time and a message is repeated by its sender.
     if (takesTurns()) {
-      deferred.add(turn);
+      deferred.add(new Deferred(turn, ifDamaged));
     }
     load(place);
   }
 
   /** The same, for a turn that no caller waits for, and that has had its place among such. */
   public final void submit(WakePacer.Wake wake, Runnable turn) {
+    submit(wake, turn, () -> {});
+  }
+
+  /** The same. {@code then} runs after the turn, or in its place if the actor is damaged. */
+  public final void submit(WakePacer.Wake wake, Runnable turn, Runnable then) {
     submit(
+        CallAttempt.NO_PLACE,
         () -> {
           turn.run();
+          then.run();
           wake.loaded(awakeBytes(0), () -> hasWorkDue() || !settled());
+        },
+        () -> {
+          then.run();
+          wake.loaded(0, () -> false);
         });
   }
 
@@ -185,7 +233,11 @@ public abstract class Activation implements PendingWork.Chore {
 
   /** Whether a turn that is submitted now will be kept. */
   public final boolean takesTurns() {
-    return deferred == null || deferred.size() < MAX_DEFERRED;
+    return !damaged() && (deferred == null || deferred.size() < MAX_DEFERRED);
+  }
+
+  protected final boolean damaged() {
+    return phase == Phase.DAMAGED;
   }
 
   public final ActorId id() {
@@ -198,7 +250,7 @@ public abstract class Activation implements PendingWork.Chore {
 
   @Override
   public final boolean attend(long nowMs) {
-    if (shard.closed() || phase == Phase.RESTING) {
+    if (shard.closed() || phase == Phase.RESTING || damaged()) {
       return false;
     }
     enlisted = true;
@@ -280,6 +332,24 @@ public abstract class Activation implements PendingWork.Chore {
             });
   }
 
+  /**
+   * Wraps a callback for an answer that may take long. It is dropped if the activation ends first,
+   * and then keeps none of it in memory.
+   */
+  public final <T> Consumer<T> whileAwake(Consumer<T> callback) {
+    Set<AtomicReference<?>> all = awaited != null ? awaited : new HashSet<>(2);
+    awaited = all;
+    AtomicReference<@Nullable Consumer<T>> kept =
+        new AtomicReference<>(value -> pinned(callback).accept(value));
+    all.add(kept);
+    return value -> {
+      all.remove(kept);
+      if (kept.get() instanceof Consumer<T> it) {
+        it.accept(value);
+      }
+    };
+  }
+
   final void wake(StoredState resting) {
     image = resting;
     justWoken = true;
@@ -307,13 +377,32 @@ public abstract class Activation implements PendingWork.Chore {
     }
     phase = Phase.LOADING;
     site.stats().add(HostStats.Event.ACTOR_LOADED);
-    shard.read(
-        StoreKeys.image(among.role(), id),
-        place,
-        stored -> {
-          StoredState read = stored.map(StoredState::load).orElse(StoredState.ABSENT);
-          readBeside(read, () -> restoreStored(read));
-        });
+    shard.read(StoreKeys.image(among.role(), id), place, this::take);
+  }
+
+  private void take(Optional<byte[]> stored) {
+    try {
+      StoredState read = stored.map(StoredState::load).orElse(StoredState.ABSENT);
+      readBeside(read, () -> restoreStored(read));
+    } catch (RuntimeException e) {
+      if (phase != Phase.LOADING) {
+        throw e;
+      }
+      LOG.error(
+          "The row of {} {} in shard {} is damaged, so its calls are refused. It is read again when the shard next changes hosts",
+          type.name(),
+          id.key(),
+          shard.number(),
+          e);
+      phase = Phase.DAMAGED;
+      takeDeferred().forEach(it -> it.ifDamaged().run());
+    }
+  }
+
+  private List<Deferred> takeDeferred() {
+    List<Deferred> turns = deferred == null ? List.of() : deferred;
+    deferred = null;
+    return turns;
   }
 
   private void restoreStored(StoredState read) {
@@ -344,17 +433,15 @@ public abstract class Activation implements PendingWork.Chore {
       resume();
     }
     afterLoad();
-    List<Runnable> turns = deferred;
-    deferred = null;
-    if (turns != null) {
-      turns.forEach(Runnable::run);
-    }
+    takeDeferred().forEach(it -> it.turn().run());
     unpin();
   }
 
   private void visit(long nowMs) {
     if (phase != Phase.READY) {
       loadForOutbox();
+    } else if (pins == 0 && unfinished() && putAway()) {
+      rest();
     } else if (unfinished()) {
       pins++;
       pursue(nowMs);

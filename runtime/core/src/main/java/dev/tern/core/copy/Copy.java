@@ -158,8 +158,8 @@ public final class Copy extends Activation {
           new StorelessCopy(
               shard, type, this, floor, journal, numbered, receipts, teller, footprint);
     }
-    if (standIn == null || !standIn.serves(attempt)) {
-      submit(attempt.place(), () -> call(attempt));
+    if (standIn == null || damaged() || !standIn.serves(attempt)) {
+      submit(attempt, () -> call(attempt));
     } else {
       load(attempt.place());
     }
@@ -181,7 +181,7 @@ public final class Copy extends Activation {
 
   /** Passes the call of a task on, once the copy knows as much as it would for a query. */
   public void enterTask(CallAttempt attempt) {
-    submit(attempt.place(), () -> call(attempt));
+    submit(attempt, () -> call(attempt));
   }
 
   private void serve(CallAttempt attempt) {

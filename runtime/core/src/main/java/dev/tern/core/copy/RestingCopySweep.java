@@ -56,13 +56,22 @@ public final class RestingCopySweep {
     for (Store.Entry entry : page.entries()) {
       ActorId actor = StoreKeys.actorOf(entry.key());
       if (catalog.type(actor.type()) instanceof ActorType<?> type
-          && CopyHeader.read(StoredState.load(entry.value()).header())
-              .restsSinceBefore(catalog.dropMark(type))) {
+          && isBehind(entry.value(), type)) {
         found.add(actor);
         anyInPass = true;
       }
     }
     wakeNext(page.more() ? StoreKeys.after(page.entries().getLast().key()) : null);
+  }
+
+  private boolean isBehind(byte[] stored, ActorType<?> type) {
+    try {
+      return CopyHeader.read(StoredState.load(stored).header())
+          .restsSinceBefore(catalog.dropMark(type));
+    } catch (RuntimeException _) {
+      // It is damaged, and its calls are refused.
+      return false;
+    }
   }
 
   private void wakeNext(byte @Nullable [] nextPage) {

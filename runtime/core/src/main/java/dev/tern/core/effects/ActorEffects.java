@@ -83,6 +83,7 @@ public final class ActorEffects {
   private final IncomingLetters letterbox;
   private final LetterRunner turns;
   private final TimerRoom room;
+  private final WaitingRoom waiting;
   private final Reminders agenda;
   private final ActorExpiry expiry;
   private final ActorTimers timers;
@@ -115,6 +116,7 @@ public final class ActorEffects {
     this.letterbox = new IncomingLetters(shard, type);
     this.turns = new LetterRunner(shard, id, seat);
     this.room = new TimerRoom(shard.site().ticking(), activation, isHosted ? type : null, seat);
+    this.waiting = new WaitingRoom(shard.site(), activation, room::weigh, mailbag::triedAll);
     this.agenda = new Reminders(post, id, room, this::remindersAreDue);
     this.expiry = new ActorExpiry(shard, type, id, agenda);
     this.timers = new ActorTimers(shard, activation, this::want);
@@ -137,6 +139,7 @@ public final class ActorEffects {
 
   /** Trades come first, where the reader of a backup can find them. */
   public void writeHeader(Output out) {
+    waiting.saved();
     if (storesTrades()) {
       trades().write(out);
     }
@@ -288,11 +291,34 @@ public final class ActorEffects {
       room.release();
     }
     room.reweigh();
+    waiting.reweigh(onlyWaits());
+  }
+
+  private boolean onlyWaits() {
+    return unfinished() && !(isHosted && needsRoom());
+  }
+
+  /** Whether the host wants its memory back, and all that it waits with is in its header. */
+  public boolean shouldWaitAtRest() {
+    return onlyWaits()
+        && !wanted
+        && (!rung || isHeld())
+        && (trades == null || trades.areSaved())
+        && waiting.isWantedBack();
+  }
+
+  /** For an actor that has waited at rest. If it was held, it may have missed its alarm. */
+  public void beginTurn(boolean wasHeld) {
+    waiting.beginTurn();
+    if (wasHeld) {
+      remindersAreDue();
+    }
   }
 
   /** For an actor that leaves memory. */
   public void releaseRoom() {
     room.release();
+    waiting.reweigh(false);
   }
 
   private boolean ticksHere() {
@@ -406,7 +432,7 @@ public final class ActorEffects {
       expiry.retire();
     }
     agenda.clearAlarm();
-    room.release();
+    releaseRoom();
     mailbag.retire();
   }
 

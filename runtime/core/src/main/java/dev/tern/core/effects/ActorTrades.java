@@ -110,6 +110,10 @@ final class ActorTrades implements TradingActor {
     return mayBeInSavedHeader() || coordinator.hasUndecided();
   }
 
+  boolean areSaved() {
+    return !unsaved && !coordinator.hasUndecided();
+  }
+
   /** A trade that has ended stays in the saved header until a later turn. */
   boolean mayBeInSavedHeader() {
     return isUnderWay() || unsaved;
@@ -334,16 +338,16 @@ final class ActorTrades implements TradingActor {
 
   @Override
   public void send(ActorId to, TradeMessage message, Consumer<Answer> then) {
-    Consumer<Answer> pinned = activation.pinned(then);
+    Consumer<Answer> answered = activation.whileAwake(then);
     if (post.catalog().type(to.type()) != null || message instanceof TradeMessage.Inquiry) {
       ActorType<?> other = post.catalog().typeOrStandIn(to.type());
       post.caller()
           .call(
               Request.of(new LetterBatch.Method(other), to.key(), message.toBytes())
                   .withView(View.LATEST),
-              pinned);
+              answered);
     } else {
-      shard.site().loop().execute(() -> pinned.accept(OTHER_BUILD));
+      shard.site().loop().execute(() -> answered.accept(OTHER_BUILD));
     }
   }
 

@@ -91,6 +91,10 @@ final class LetterChannel {
     return !letters.isEmpty() && letters.element().number <= number;
   }
 
+  boolean lastFailed() {
+    return waitMs > 0;
+  }
+
   /** Whether its last six deliveries, or more, have all failed. */
   boolean keepsFailing() {
     return waitMs == LONGEST_WAIT_MS;

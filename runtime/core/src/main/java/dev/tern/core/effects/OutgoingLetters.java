@@ -92,6 +92,12 @@ final class OutgoingLetters {
     return weightBytes;
   }
 
+  /** Whether no receiver is left that might take its letters now. */
+  boolean triedAll() {
+    return sendsNothing()
+        || channels.values().stream().allMatch(it -> it.lastFailed() || stalls(it));
+  }
+
   StalledSends stalled() {
     return stalled;
   }
@@ -266,8 +272,7 @@ final class OutgoingLetters {
   /** Holds at the gate a delivery for each channel that is due one. */
   void dispatch(long backlogBytes, boolean needsMarkAnyway) {
     mark(needsMarkAnyway || needsMark());
-    // A build that lacks the sender's own type could not save what comes of a letter.
-    if (heldForBackup() || post.catalog().type(id.type()) == null) {
+    if (sendsNothing()) {
       return;
     }
     long nowMs = shard.site().loop().millis();
@@ -282,6 +287,11 @@ final class OutgoingLetters {
         shard.afterCommit(activation.pinned(() -> deliver(it, channel, delivery)));
       }
     }
+  }
+
+  /** A build that lacks the sender's own type could not save what comes of a letter. */
+  private boolean sendsNothing() {
+    return heldForBackup() || post.catalog().type(id.type()) == null;
   }
 
   private boolean heldForBackup() {
@@ -346,7 +356,7 @@ final class OutgoingLetters {
     post.caller()
         .call(
             delivery.toRequest(type, channel.to),
-            activation.<Answer>pinned(answer -> answered(channel, delivery, answer)));
+            activation.<Answer>whileAwake(answer -> answered(channel, delivery, answer)));
   }
 
   /**

@@ -73,7 +73,7 @@ final class TimerRoom {
   }
 
   /** It reads the whole state, so it is done anew only if that has changed by an eighth in size. */
-  private long weigh() {
+  long weigh() {
     byte[] state = seat.savedState();
     if (type != null
         && Math.abs(state.length - weighedStateBytes)

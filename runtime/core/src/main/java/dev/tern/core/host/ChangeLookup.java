@@ -8,7 +8,6 @@ import dev.tern.core.data.Lineage;
 import dev.tern.core.data.LogRead;
 import dev.tern.core.ownership.Ownership;
 import dev.tern.core.ownership.OwnershipHeader;
-import dev.tern.core.ownership.OwnershipRecord;
 import dev.tern.core.shard.CallAttempt;
 import dev.tern.core.shard.ChangeLog;
 import dev.tern.core.shard.Shard;
@@ -67,7 +66,7 @@ final class ChangeLookup {
     end = Math.min(log.follow(), read.until());
     if (!log.reachesBackTo(read.position())) {
       // The reader begins here, and the trades that hold these may be confirmed at any moment.
-      ownership.homes().active().forEach(OwnershipRecord::listIfHeld);
+      ownership.listHeld();
     }
     if (end == read.position()) {
       shard.afterCheck(() -> tellNoRows(ChangedRows.Finding.READ));
@@ -118,7 +117,7 @@ final class ChangeLookup {
           offer(
               page.entries().isEmpty()
                   ? ActorRow.unsettled(actor)
-                  : OwnershipHeader.rowOf(actor, page.entries().getFirst().value()));
+                  : OwnershipHeader.rowOrUnsettled(actor, page.entries().getFirst().value()));
           lookOn();
         });
   }

@@ -99,6 +99,8 @@ public final class Host implements ShardHost {
     long memory = settings.memoryBytes();
     long working = Math.max(memory / 8, LEAST_WORKING_BYTES);
     ByteBudget work = new ByteBudget(Math.max(memory / 4, LEAST_WORKING_BYTES));
+    ByteBudget waiting = work.part(memory / 8);
+    ByteBudget retrying = waiting.part(memory / 12);
     HostStats stats = new HostStats();
     HostStandby standby = new HostStandby(loop, store, directory, cluster, catalog);
     NeedsNetwork withNeeds = new NeedsNetwork(network, store, standby.gate());
@@ -145,6 +147,9 @@ public final class Host implements ShardHost {
             work.part(Math.max(memory / 8, LEAST_TASK_MARK_BYTES)),
             work.part(memory / 3),
             new WakePacer(loop, work.part(memory / 8), memory / 2),
+            waiting,
+            retrying,
+            new WakePacer(loop, retrying, memory / 2),
             new Output(4096),
             settings.leaseMs(),
             settings.thresholds());

@@ -152,7 +152,7 @@ final class ShardScans {
       ActorId actor = StoreKeys.actorOf(entry.key());
       if (range.includes(actor)) {
         rows.add(
-            OwnershipHeader.rowOf(actor, entry.value())
+            OwnershipHeader.rowOrUnsettled(actor, entry.value())
                 .withStateIf(range.states())
                 .readIn(lineage));
         bytes += entry.sizeBytes();

@@ -46,6 +46,7 @@ public final class Ownership {
   private final HandoverProtocol transfers;
   private final CallForwarder forwarding;
   private final ShardClaims claims;
+  private final PutAwayActors putAway;
   private final Long2ObjectOpenHashMap<LongConsumer> bequests = new Long2ObjectOpenHashMap<>(2);
 
   private long clockReads;
@@ -59,6 +60,7 @@ public final class Ownership {
             shard,
             StoreKeys.Role.HOME,
             (among, type, actor) -> new OwnershipRecord(this, among, type, actor));
+    this.putAway = new PutAwayActors(shard, actor -> homes.activate(typeOf(actor), actor));
     this.claims = new ShardClaims(shard);
     this.transfers = new HandoverProtocol(shard);
     this.forwarding = new CallForwarder(shard, this, transfers);
@@ -93,7 +95,7 @@ public final class Ownership {
     // Only the catalog's own type has the services that its constructor takes.
     ActorId actor = attempt.call().actor();
     OwnershipRecord home = homes.activate(typeOf(actor), actor);
-    home.submit(attempt.place(), () -> home.call(attempt));
+    home.submit(attempt, () -> home.call(attempt));
   }
 
   /** How many of the shard's queries have asked for the time, and so may change by themselves. */
@@ -215,6 +217,16 @@ public final class Ownership {
     forwarding.followOwners();
   }
 
+  /** Lists for the change feed each actor that a trade holds. */
+  public void listHeld() {
+    homes.active().forEach(OwnershipRecord::listIfHeld);
+    putAway.listHeld();
+  }
+
+  PutAwayActors putAway() {
+    return putAway;
+  }
+
   CallForwarder forwarding() {
     return forwarding;
   }
@@ -249,12 +261,7 @@ public final class Ownership {
 
   private void ringInTurn(ActorId actor, long alarmMs, WakePacer.Wake wake, Runnable heard) {
     OwnershipRecord home = homes.activate(typeOf(actor), actor);
-    home.submit(
-        wake,
-        () -> {
-          home.ring(alarmMs);
-          heard.run();
-        });
+    home.submit(wake, () -> home.ring(alarmMs), heard);
   }
 
   /** Has a region, or whichever answers for it by then, durably keep some memories and pointers. */

@@ -55,10 +55,6 @@ public record OwnershipHeader(Standing standing, Location location) {
   }
 
   /** A stored actor or pointer, as an operator sees it. A claim alone says nothing of an actor. */
-  public static ActorRow rowOf(ActorId actor, byte[] stored) {
-    return rowOf(actor, StoredState.load(stored));
-  }
-
   static ActorRow rowOf(ActorId actor, StoredState image) {
     Input in = new Input(image.header());
     OwnershipHeader header = read(in);
@@ -72,6 +68,17 @@ public record OwnershipHeader(Standing standing, Location location) {
     }
     return ActorRow.of(actor, version, LiveState.isDeleted(image.state()), image.state())
         .withLeases(leasesIn(image.header()));
+  }
+
+  /**
+   * As {@link #rowOf}. A damaged row must be asked for by name, which is refused with the reason.
+   */
+  public static ActorRow rowOrUnsettled(ActorId actor, byte[] stored) {
+    try {
+      return rowOf(actor, StoredState.load(stored));
+    } catch (RuntimeException _) {
+      return ActorRow.unsettled(actor);
+    }
   }
 
   /** The {@link ActorRow#leases} in the header of a stored actor. */

@@ -403,13 +403,13 @@ public final class OwnershipRecord extends Activation {
     }
     Input header = new Input(image.header());
     OwnershipHeader stored = OwnershipHeader.read(header);
-    standing = stored.standing();
     location = stored.location();
     recorded = stored.recorded(header);
-    if (standing != Standing.POINTER) {
+    if (stored.standing() != Standing.POINTER) {
       resident = new OwnedActor(this, shard, type, id);
       resident.readHeader(header, 0);
     }
+    standing = stored.standing();
   }
 
   @Override
@@ -454,6 +454,11 @@ public final class OwnershipRecord extends Activation {
   @Override
   protected boolean patient() {
     return sequencer() != null && !(affairs() instanceof ActorEffects it && it.unfinished());
+  }
+
+  @Override
+  protected boolean putAway() {
+    return ownership.putAway().take(this);
   }
 
   @Override
@@ -532,7 +537,7 @@ public final class OwnershipRecord extends Activation {
     return site.cluster().region();
   }
 
-  private @Nullable ActorEffects affairs() {
+  @Nullable ActorEffects affairs() {
     return standing == Standing.RESIDENT ? resident().affairs() : null;
   }
 

@@ -36,6 +36,8 @@ import dev.tern.core.witness.CommitMarkGossip;
  *     tracks are dropped
  * @param taskMarks bounds the tasks that are unfinished; beyond it new ones are refused
  * @param ticking bounds the actors that ticks and timers keep awake; beyond it they get alarms
+ * @param waiting bounds the actors that letters and trades keep awake; beyond it they rest
+ * @param retrying is the part of that into which {@code retries} wakes them again
  * @param scratch for encoding within one call, never across a callback
  * @param leaseMs the term of a lease, or 0 for none; see {@link EpochLease#leased}
  */
@@ -75,6 +77,9 @@ public record HostContext(
     ByteBudget taskMarks,
     ByteBudget ticking,
     WakePacer wakes,
+    ByteBudget waiting,
+    ByteBudget retrying,
+    WakePacer retries,
     Output scratch,
     long leaseMs,
     HostThresholds thresholds) {

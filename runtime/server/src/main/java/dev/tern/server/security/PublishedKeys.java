@@ -1,15 +1,20 @@
 package dev.tern.server.security;
 
 import com.nimbusds.jose.jwk.JWK;
-import com.nimbusds.jose.util.DefaultResourceRetriever;
 import java.io.IOException;
 import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.text.ParseException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,11 +30,10 @@ final class PublishedKeys implements AutoCloseable {
   private static final Duration LEAST_GAP = Duration.ofSeconds(5);
 
   private static final int TIMEOUT_MS = 3000;
+  private static final int LONGEST_FETCH_MS = 6000;
   private static final int MOST_BYTES = 256 << 10;
 
   private final URI uri;
-  private final DefaultResourceRetriever retriever =
-      new DefaultResourceRetriever(TIMEOUT_MS, TIMEOUT_MS, MOST_BYTES);
   private final Semaphore wanted = new Semaphore(0);
   private final CountDownLatch tried = new CountDownLatch(1);
   private final Thread thread;
@@ -83,16 +87,43 @@ final class PublishedKeys implements AutoCloseable {
     }
   }
 
-  private String download() throws IOException {
+  private String download() throws IOException, InterruptedException {
     try {
-      return retriever.retrieveResource(uri.toURL()).getContent();
+      return downloadOnce();
     } catch (IOException _) {
       // One lost connection is no outage.
-      return retriever.retrieveResource(uri.toURL()).getContent();
+      return downloadOnce();
     }
   }
 
-  private void fetch(Runnable changed) {
+  private String downloadOnce() throws IOException, InterruptedException {
+    HttpClient client =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .followRedirects(HttpClient.Redirect.NORMAL)
+            .connectTimeout(Duration.ofMillis(TIMEOUT_MS))
+            .build();
+    try {
+      HttpResponse<String> response =
+          client
+              .sendAsync(
+                  HttpRequest.newBuilder(uri).build(),
+                  BodyHandlers.limiting(BodyHandlers.ofString(), MOST_BYTES))
+              .get(LONGEST_FETCH_MS, TimeUnit.MILLISECONDS);
+      if (response.statusCode() / 100 != 2) {
+        throw new IOException("it answered with status " + response.statusCode());
+      }
+      return response.body();
+    } catch (ExecutionException e) {
+      throw new IOException(e.getMessage(), e);
+    } catch (TimeoutException e) {
+      throw new IOException("its answer took over " + LONGEST_FETCH_MS + " ms", e);
+    } finally {
+      client.shutdownNow();
+    }
+  }
+
+  private void fetch(Runnable changed) throws InterruptedException {
     try {
       LoginKeySet fetched = LoginKeySet.parse(download());
       failing = false;

@@ -26,6 +26,7 @@ import dev.tern.lanternfall.probe.MultiLogType;
 import dev.tern.server.config.BadConfig;
 import dev.tern.server.config.ConfigFile;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -37,7 +38,9 @@ import java.util.ArrayList;
 import java.util.Date;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -366,6 +369,34 @@ final class LoginKeysTest {
       body.set(besideUnreadableKeys(login));
       onceAdmitted(node, signed(login, "login"));
       assertThat(second.validAt(System.currentTimeMillis())).isFalse();
+    } finally {
+      service.stop(0);
+    }
+  }
+
+  @Test
+  void aFetchWhoseAnswerDripsIsGivenUpAndMadeAgain() throws Exception {
+    byte[] keys = new JWKSet(login).toString().getBytes(StandardCharsets.UTF_8);
+    AtomicBoolean drips = new AtomicBoolean(true);
+    HttpServer service = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    service.setExecutor(Thread::startVirtualThread);
+    service.createContext(
+        "/",
+        exchange -> {
+          try (OutputStream body = exchange.getResponseBody()) {
+            exchange.sendResponseHeaders(200, 0);
+            for (int left = drips.getAndSet(false) ? 2000 : 0; left > 0; left--) {
+              body.write(' ');
+              body.flush();
+              LockSupport.parkNanos(100_000_000);
+            }
+            body.write(keys);
+          }
+        });
+    service.start();
+    String uri = "http://127.0.0.1:" + service.getAddress().getPort();
+    try (NodeAuthentication node = node(publishedAt(uri))) {
+      assertThat(onceAdmitted(node, signed(login, "login")).identity().roles()).isEmpty();
     } finally {
       service.stop(0);
     }

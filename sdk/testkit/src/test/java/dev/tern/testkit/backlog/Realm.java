@@ -4,6 +4,8 @@ import dev.tern.api.Actor;
 import dev.tern.api.Instances;
 import dev.tern.api.Query;
 import dev.tern.api.Recurrence;
+import dev.tern.api.Task;
+import dev.tern.api.TaskContext;
 import dev.tern.api.Update;
 import dev.tern.api.UpdateContext;
 import java.time.Duration;
@@ -13,6 +15,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 
 /** A state of any size, with a tick or a timer. */
 @Actor(Instances.SINGLE)
@@ -67,5 +70,15 @@ public class Realm {
   @Query
   public int turns() {
     return turns;
+  }
+
+  @Update
+  public void turnOther(UpdateContext context, String other) {
+    context.send(RealmRef.to(other).turn());
+  }
+
+  @Task
+  public static CompletableFuture<Void> turnWith(TaskContext context, String other) {
+    return context.together(RealmRef.to(context.key()).turn(), RealmRef.to(other).turn());
   }
 }

@@ -1,0 +1,62 @@
+package dev.tern.core.ownership;
+
+import dev.tern.core.ActorId;
+import dev.tern.core.effects.ActorEffects;
+import dev.tern.core.sequencer.Sequencer;
+import dev.tern.core.shard.Shard;
+import dev.tern.core.shard.WakePacer;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+
+/** A shard's actors that rest for lack of memory, although their letters or trades wait. */
+final class PutAwayActors {
+  private final Shard shard;
+  private final Function<ActorId, OwnershipRecord> homes;
+  private final Set<ActorId> awaitingTurn = new HashSet<>();
+
+  /** Those of them that a trade held, and the sizes of their states. */
+  private final Map<ActorId, Integer> held = new LinkedHashMap<>();
+
+  PutAwayActors(Shard shard, Function<ActorId, OwnershipRecord> homes) {
+    this.shard = shard;
+    this.homes = homes;
+  }
+
+  /** Returns whether the actor is to rest now. It is then woken in its turn. */
+  boolean take(OwnershipRecord home) {
+    if (!(home.affairs() instanceof ActorEffects affairs)
+        || (home.sequencer() instanceof Sequencer it && it.feed().unfinished())
+        || !affairs.shouldWaitAtRest()) {
+      return false;
+    }
+    ActorId actor = home.id();
+    if (affairs.isHeld()) {
+      held.put(actor, home.state().length);
+    }
+    if (awaitingTurn.add(actor)) {
+      shard.site().retries().add(shard, wake -> giveTurn(actor, wake));
+    }
+    return true;
+  }
+
+  /** As {@link OwnershipRecord#listIfHeld}. */
+  void listHeld() {
+    held.forEach(shard.meta().changeLogs()::note);
+  }
+
+  private void giveTurn(ActorId actor, WakePacer.Wake wake) {
+    OwnershipRecord home = homes.apply(actor);
+    home.submit(
+        wake,
+        () -> {
+          awaitingTurn.remove(actor);
+          boolean wasHeld = held.remove(actor) != null;
+          if (home.affairs() instanceof ActorEffects affairs) {
+            affairs.beginTurn(wasHeld);
+          }
+        });
+  }
+}
