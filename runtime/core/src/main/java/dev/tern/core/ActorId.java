@@ -96,6 +96,11 @@ public final class ActorId {
     return (hash >>> 16) % Limits.SHARDS;
   }
 
+  /** Stands for the actor where its key must not be shown. */
+  public long digest() {
+    return CallId.digestOf(bytes).sequence();
+  }
+
   /** The type and key together. Callers must not change the array. */
   public byte[] bytes() {
     return bytes;

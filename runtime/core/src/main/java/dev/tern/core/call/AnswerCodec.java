@@ -4,6 +4,8 @@ import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The form of an answer on wire and disk. A tentative answer's receipt is not part of it. */
@@ -54,9 +56,14 @@ public final class AnswerCodec {
   public static void write(Answer answer, Output out) {
     switch (answer) {
       case Answer.Confirmed it -> {
-        out.writeByte(0).writeVarLong(it.version());
+        Map<Long, Long> shared = it.sharedVersions();
+        out.writeByte(shared.isEmpty() ? 0 : 7).writeVarLong(it.version());
         writeResult(it.result(), out);
         out.writeVarLong(it.staleMs());
+        if (!shared.isEmpty()) {
+          out.writeVarLong(shared.size());
+          shared.forEach((actor, version) -> out.writeLong(actor).writeVarLong(version));
+        }
       }
       case Answer.Tentative it -> {
         out.writeByte(1).writeVarLong(it.version());
@@ -118,6 +125,9 @@ public final class AnswerCodec {
               in.readString(),
               false,
               new Answer.Basis(in.readVarLong(), in.readBoolean(), in.readVarLong()));
+      case 7 ->
+          new Answer.Confirmed(
+              in.readVarLong(), readResult(in), in.readVarLong(), readVersions(in));
       default -> throw new Malformed("unknown kind of answer");
     };
   }
@@ -130,6 +140,14 @@ public final class AnswerCodec {
       case Answer.Rejected it -> it.reason().length();
       case Answer.Refused _, Answer.InDoubt _, Answer.Invalid _ -> 0;
     };
+  }
+
+  private static Map<Long, Long> readVersions(Input in) {
+    Map<Long, Long> versions = new TreeMap<>();
+    for (int left = in.readCount(); left > 0; left--) {
+      versions.put(in.readLong(), in.readVarLong());
+    }
+    return versions;
   }
 
   private static void writeResult(byte @Nullable [] result, Output out) {

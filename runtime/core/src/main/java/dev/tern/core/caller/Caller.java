@@ -327,8 +327,11 @@ public final class Caller implements Tern {
     watches.endAll(CLOSED);
   }
 
-  private Consumer<Answer> observing(
-      Request request, UpdateStream stream, Consumer<Answer> listener) {
+  private Consumer<Answer> observing(Request request, UpdateStream stream, Consumer<Answer> given) {
+    Consumer<Answer> listener =
+        request.method().kind() == ActorMethod.Kind.TASK
+            ? stream.seen.observingTask(routes.topology(), given)
+            : given;
     if (request.method().type().instances() != Instances.MULTI) {
       return listener;
     }

@@ -4,6 +4,7 @@ import dev.tern.api.View;
 import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
+import dev.tern.core.ActorId;
 import dev.tern.core.call.AnswerCodec;
 import dev.tern.core.directory.Topology;
 import java.util.LinkedHashMap;
@@ -42,6 +43,9 @@ final class SeenVersions {
   /** The least recently called first. */
   private final LinkedHashMap<Name, Seen> byActor = new LinkedHashMap<>(2, 0.75f, true);
 
+  /** What tasks have told, by an actor's digest, until that is next called. The oldest first. */
+  private final LinkedHashMap<Long, Long> toldByTasks = new LinkedHashMap<>(2, 0.75f, true);
+
   private final int mostActors;
   private Topology topology = Topology.EMPTY;
 
@@ -49,17 +53,45 @@ final class SeenVersions {
     this.mostActors = mostActors;
   }
 
-  Seen of(Request request, Topology now) {
+  /** The listener to give a task, whose answer tells of the other actors that it has updated. */
+  Consumer<Answer> observingTask(Topology now, Consumer<Answer> listener) {
+    follow(now);
+    return answer -> {
+      if (answer instanceof Answer.Confirmed it && isOfSamePast(now)) {
+        it.sharedVersions()
+            .forEach((actor, version) -> toldByTasks.merge(actor, version, Math::max));
+        while (toldByTasks.size() > mostActors) {
+          toldByTasks.pollFirstEntry();
+        }
+      }
+      listener.accept(answer);
+    };
+  }
+
+  private boolean isOfSamePast(Topology other) {
+    return other.era() == topology.era() && other.rewinds() == topology.rewinds();
+  }
+
+  private void follow(Topology now) {
     if (now.version() != topology.version()) {
-      if (now.era() != topology.era() || now.rewinds() != topology.rewinds()) {
+      if (!isOfSamePast(now)) {
         byActor.clear();
+        toldByTasks.clear();
       }
       topology = now;
     }
+  }
+
+  Seen of(Request request, Topology now) {
+    follow(now);
     Name name = new Name(request.method().type().id(), request.key());
     Seen seen = byActor.computeIfAbsent(name, _ -> new Seen());
     if (byActor.size() > mostActors) {
       byActor.pollFirstEntry();
+    }
+    if (!toldByTasks.isEmpty()
+        && toldByTasks.remove(ActorId.of(name.type(), name.key()).digest()) instanceof Long told) {
+      seen.version = Math.max(seen.version, told);
     }
     return seen;
   }

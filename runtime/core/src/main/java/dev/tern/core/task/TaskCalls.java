@@ -24,6 +24,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -36,6 +37,8 @@ import org.jspecify.annotations.Nullable;
  * fingerprint, but sends none: the {@link TaskRun} decides when that is safe.
  */
 final class TaskCalls implements TaskContext {
+  private static final int MOST_SHARED_VERSIONS = 1024;
+
   private final Loop loop;
   private final Caller caller;
   private final Services services;
@@ -64,6 +67,9 @@ final class TaskCalls implements TaskContext {
 
   /** The highest version of the task's own actor that it has seen. */
   private long version;
+
+  /** As in {@link Answer.Confirmed}. A replay comes to the same. */
+  private final Map<Long, Long> sharedVersions = new TreeMap<>();
 
   TaskCalls(
       Loop loop,
@@ -127,8 +133,25 @@ final class TaskCalls implements TaskContext {
     return !numbers.hasGap() && (piecesOfWork < 2 || !numbers.wereReordered());
   }
 
-  long version() {
-    return version;
+  /** The outcome of a task whose code has returned this. */
+  Answer.Confirmed confirmation(byte @Nullable [] result) {
+    return new Answer.Confirmed(version, result, 0, new TreeMap<>(sharedVersions));
+  }
+
+  private void noteVersions(ActorId callee, ActorMethod method, Answer.Confirmed answer) {
+    if (callee.equals(call.actor())) {
+      version = Math.max(version, answer.version());
+    } else if (method.type().instances() == Instances.MULTI
+        && method.kind() != ActorMethod.Kind.QUERY) {
+      noteShared(callee.digest(), answer.version());
+    }
+    answer.sharedVersions().forEach(this::noteShared);
+  }
+
+  private void noteShared(long actor, long itsVersion) {
+    if (sharedVersions.size() < MOST_SHARED_VERSIONS || sharedVersions.containsKey(actor)) {
+      sharedVersions.merge(actor, itsVersion, Math::max);
+    }
   }
 
   TaskFutures futures() {
@@ -175,8 +198,8 @@ final class TaskCalls implements TaskContext {
     ActorId callee = ActorId.of(request.method().type().id(), request.key());
     Consumer<Answer> watched =
         answer -> {
-          if (answer instanceof Answer.Confirmed it && callee.equals(call.actor())) {
-            version = Math.max(version, it.version());
+          if (answer instanceof Answer.Confirmed it) {
+            noteVersions(callee, request.method(), it);
           }
           listener.accept(answer);
         };

@@ -361,7 +361,7 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run {
     // Blocking work that failed has been counted, and a run that has ended decides nothing.
     result =
         thrown == null
-            ? TaskFailures.unlessTooLarge(new Answer.Confirmed(code.version(), value))
+            ? TaskFailures.unlessTooLarge(code.confirmation(value))
             : failures.rejection(thrown, told.areLogged() && !closer.closed());
     ending = thrown;
     advance();

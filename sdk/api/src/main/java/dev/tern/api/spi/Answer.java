@@ -1,6 +1,7 @@
 package dev.tern.api.spi;
 
 import dev.tern.api.Receipt;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** What a call comes to. Results are still encoded. A version counts the updates applied. */
@@ -10,8 +11,16 @@ public sealed interface Answer {
    *
    * @param result null only for a receipt whose own client has already taken the result
    * @param staleMs for a copy out of touch with its sequencer, since how long; otherwise 0
+   * @param sharedVersions for a task, the versions to which it brought other multi-instance actors,
+   *     each by a digest of its name
    */
-  record Confirmed(long version, byte @Nullable [] result, long staleMs) implements Answer {
+  record Confirmed(
+      long version, byte @Nullable [] result, long staleMs, Map<Long, Long> sharedVersions)
+      implements Answer {
+    public Confirmed(long version, byte @Nullable [] result, long staleMs) {
+      this(version, result, staleMs, Map.of());
+    }
+
     public Confirmed(long version, byte @Nullable [] result) {
       this(version, result, 0);
     }

@@ -150,7 +150,7 @@ final class HistoryRecorder {
 
   private void relayed(List<Operation> appends, Answer answer) {
     for (int i = 0; i < appends.size(); i++) {
-      if (answer instanceof Answer.Confirmed(_, byte[] result, _) && result != null) {
+      if (answer instanceof Answer.Confirmed(_, byte[] result, _, _) && result != null) {
         Sight sight = SingleProbeType.RELAY.decode(result).get(i);
         hear(appends.get(i), new Answer.Confirmed(sight.log().size(), null), sight);
       } else {

@@ -22,7 +22,6 @@ import dev.tern.testkit.world.World;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A caller is not shown less of a multi-instance actor than it has been told. */
 final class MonotonicReadTest {
@@ -115,7 +114,6 @@ final class MonotonicReadTest {
   }
 
   @Test
-  @ExpectedToFail("W60")
   void andForWhatATaskHasDoneToAnotherActor() {
     scenario.deploy(
         new Catalog(
