@@ -18,6 +18,11 @@ final class StoreProbe {
   /** An election fits in, and so does the answer in the time that an operator's request has. */
   private static final long PATIENCE_MS = 1200;
 
+  /**
+   * For a store that is known to be slow. Overload would else make all its nodes unready at once.
+   */
+  private static final long SLOW_PATIENCE_MS = 8000;
+
   private static final long FRESH_MS = 250;
   private static final long RETRY_MS = 100;
 
@@ -26,6 +31,10 @@ final class StoreProbe {
   private @Nullable CompletableFuture<Boolean> round;
   private long beganAtMs;
   private int unanswered;
+  private boolean anyFailed;
+
+  /** Whether the last round that ended was saved, but late. */
+  private boolean slow;
 
   StoreProbe(Loop loop, Store store) {
     this.loop = loop;
@@ -34,16 +43,18 @@ final class StoreProbe {
 
   CompletableFuture<Boolean> answers() {
     if (round != null && (unanswered > 0 || loop.millis() - beganAtMs < FRESH_MS)) {
-      return round;
+      boolean hangs = unanswered > 0 && loop.millis() - beganAtMs > SLOW_PATIENCE_MS;
+      return hangs ? CompletableFuture.completedFuture(false) : round;
     }
     CompletableFuture<Boolean> fresh = new CompletableFuture<>();
     round = fresh;
     beganAtMs = loop.millis();
+    anyFailed = false;
     unanswered = store.groups();
     for (int group = 0; group < store.groups(); group++) {
       check(group, fresh);
     }
-    loop.scheduleMs(PATIENCE_MS, () -> fresh.complete(false));
+    loop.scheduleMs(PATIENCE_MS, () -> fresh.complete(slow && !anyFailed));
     return fresh;
   }
 
@@ -56,10 +67,11 @@ final class StoreProbe {
         group,
         new Commit(batch.toBytes()),
         result -> {
+          anyFailed |= !(result instanceof Result.Ok);
           if (!(result instanceof Result.Ok) && !outcome.isDone()) {
             loop.scheduleMs(RETRY_MS, () -> check(group, outcome));
           } else if (--unanswered == 0) {
-            outcome.complete(true);
+            slow = !outcome.complete(true) && !anyFailed;
           }
         });
   }
