@@ -13,7 +13,7 @@ A node does not start if `network.max_sockets` passes the room that the files ha
 The first case, rerun: after 224,400 connections no replica had failed, and no update was missing.
 
 **Cost** Under 40,960 files a node holds fewer connections: with 20,000, about 4,300 over HTTP and 2,600 at Tern's port. A node that ran with too high a `network.max_sockets` no longer starts.
-A `AdvisoryFile` or an identity file that cannot be opened still counts as missing.
+An `AdvisoryFile` that cannot be opened still says nothing. An identity that cannot be opened stops the node's start, and is not replaced (`IdentityFileTest`).
 
 **Attacked** The first case was run again with 1,024 files: after 192,600 connections no replica had failed, and no update was missing. `OpenFilesTest` fails with the old fixed rooms, and `SyncedIndexFileTest` without the look at the folder.
 Connections that waited for a stalled loop counted in no room, and a test left over 5,000 of them open. Now they have what the HTTP port's room leaves, and as many more as may wait for their turn. One beyond that is closed unanswered.

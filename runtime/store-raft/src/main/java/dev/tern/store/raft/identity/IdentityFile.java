@@ -50,10 +50,10 @@ final class IdentityFile {
       }
       return found;
     }
+    requireAccess();
     UnidentifiedReplicas replicas = new UnidentifiedReplicas(folder);
     boolean used = replicas.exist();
     if (used) {
-      requireAccess();
       LOG.warn(
           "Setting aside replicas that no sound file 'identity' names. They are kept in {}, and taken back if they are of the store that the neighbours name. Check the disk",
           replicas.setAside());
@@ -78,11 +78,20 @@ final class IdentityFile {
     }
   }
 
-  /** A file that this process may not read is not damaged. */
+  /** A file that this process cannot open, as for lack of descriptors, is not damaged. */
   private void requireAccess() {
     for (Path copy : copies) {
-      if (Files.exists(copy) && !Files.isReadable(copy)) {
-        throw new IdentityMismatch("cannot read " + copy + "; check its owner and permissions");
+      try {
+        Files.newInputStream(copy).close();
+      } catch (NoSuchFileException _) {
+        // That is how a new disk looks.
+      } catch (IOException e) {
+        throw new IdentityMismatch(
+            "cannot read "
+                + copy
+                + "; check its owner and permissions, and the limit on open files ("
+                + e
+                + ")");
       }
     }
   }
