@@ -30,9 +30,14 @@ record InterceptedCall(Identity caller, ActorMethod target, String key, byte[] e
   @Override
   public Map<String, @Nullable Object> arguments() {
     Map<String, @Nullable Object> arguments = new LinkedHashMap<>();
+    boolean trusted = caller.isAnonymous() || Role.SERVICE.isHeldBy(caller);
     Input in = new Input(encoded);
     for (ActorMethod.Parameter parameter : target.parameters()) {
-      arguments.put(parameter.name(), PlainValues.read(parameter.shape(), in, 0));
+      arguments.put(
+          parameter.name(),
+          trusted
+              ? PlainValues.read(parameter.shape(), in, 0)
+              : PlainValues.readStrictly(parameter.shape(), in));
     }
     return arguments;
   }

@@ -131,6 +131,16 @@ final class AccessTest {
   }
 
   @Test
+  @SuppressWarnings("NullAway") // A hostile client heeds no annotation.
+  void anInterceptorIsNeverShownAPlayersNullWhereJsonCouldHaveNone() {
+    SimClient ana = player(scenario.west, "ana");
+
+    assertThat(outcome(ana, SingleProbeRef.Requests.relay("ana", 12, null, "hall")))
+        .matches(it -> is(Flaw.MALFORMED, it));
+    assertThat(version(SingleProbeRef.Requests.look("ana"))).isZero();
+  }
+
+  @Test
   void aPlayersUpdateThatIsSentAsAQueryIsInvalid() {
     SimClient ana = player(scenario.west, "ana");
     List<Answer> answers = new ArrayList<>();

@@ -11,11 +11,30 @@ import org.jspecify.annotations.Nullable;
 
 /** Decodes values by their shape alone, into boxes, strings, lists and maps. */
 public final class PlainValues {
-  private PlainValues() {}
+  private static final PlainValues ANY_NULL = new PlainValues(false);
+  private static final PlainValues DECLARED_NULLS = new PlainValues(true);
+
+  private final boolean strict;
+
+  private PlainValues(boolean strict) {
+    this.strict = strict;
+  }
 
   /** Throws {@link Malformed} if the bytes hold no such value. */
   public static @Nullable Object read(Shape shape, Input in, int depth) {
+    return ANY_NULL.value(shape, in, depth);
+  }
+
+  /** The same, but as in JSON a null is malformed unless the shape allows it. */
+  public static @Nullable Object readStrictly(Shape shape, Input in) {
+    return DECLARED_NULLS.value(shape, in, 0);
+  }
+
+  private @Nullable Object value(Shape shape, Input in, int depth) {
     if (!(shape instanceof Primitive) && Sizes.skipNull(in)) {
+      if (strict && !(shape instanceof Shape.OrNull || shape instanceof Shape.OptionalOf)) {
+        throw new Malformed("a value is null whose type is not marked @Nullable");
+      }
       return null;
     }
     return switch (shape) {
@@ -32,8 +51,9 @@ public final class PlainValues {
       case Shape.MapOf map -> map(map, in, depth);
       case Shape.Struct union when union.isUnion() -> variant(union, in, depth);
       case Shape.Struct struct -> struct(struct.fields().get(), in, depth);
-      case Shape.OptionalOf(Shape content) -> Sizes.read(in) == 0 ? null : read(content, in, depth);
-      case Shape.OrNull(Shape content) -> read(content, in, depth);
+      case Shape.OptionalOf(Shape content) ->
+          Sizes.read(in) == 0 ? null : value(content, in, depth);
+      case Shape.OrNull(Shape content) -> value(content, in, depth);
     };
   }
 
@@ -51,33 +71,33 @@ public final class PlainValues {
     };
   }
 
-  private static List<@Nullable Object> array(Primitive element, Input in) {
+  private List<@Nullable Object> array(Primitive element, Input in) {
     int count = Sizes.read(in);
     byte[] packed = in.readRaw(ArrayCodecs.lengthBytes(count, element));
     ArrayCodecs.swapByteOrder(packed, 0, packed.length, element);
     return list(element, count, new Input(packed), 0);
   }
 
-  private static List<@Nullable Object> list(Shape element, int count, Input in, int depth) {
+  private List<@Nullable Object> list(Shape element, int count, Input in, int depth) {
     List<@Nullable Object> elements = new ArrayList<>();
     for (int i = 0; i < count; i++) {
-      elements.add(read(element, in, depth));
+      elements.add(value(element, in, depth));
     }
     return elements;
   }
 
-  private static Map<?, ?> map(Shape.MapOf shape, Input in, int depth) {
+  private Map<?, ?> map(Shape.MapOf shape, Input in, int depth) {
     Map<@Nullable Object, @Nullable Object> entries = new LinkedHashMap<>();
     for (int left = Sizes.read(in); left > 0; left--) {
-      entries.put(read(shape.key(), in, depth), read(shape.value(), in, depth));
+      entries.put(value(shape.key(), in, depth), value(shape.value(), in, depth));
     }
     return entries;
   }
 
-  private static Map<?, ?> variant(Shape.Struct union, Input in, int depth) {
+  private Map<?, ?> variant(Shape.Struct union, Input in, int depth) {
     int tag = UnionCodec.readTag(union, Structs.begin(in, depth), in);
     Field variant = UnionCodec.variantOf(union, tag);
-    Object value = read(variant.shape(), variant.open(tag, in), depth + 1);
+    Object value = value(variant.shape(), variant.open(tag, in), depth + 1);
     Map<Object, @Nullable Object> values = new LinkedHashMap<>();
     values.put(Shape.Struct.VARIANT_KEY, variant.name());
     if (variant.shape() instanceof Shape.Struct && value instanceof Map<?, ?> fields) {
@@ -88,7 +108,7 @@ public final class PlainValues {
     return values;
   }
 
-  private static Map<?, ?> struct(List<Field> fields, Input in, int depth) {
+  private Map<?, ?> struct(List<Field> fields, Input in, int depth) {
     if (depth > Codec.MAX_DEPTH) {
       throw new Malformed("a value nests more than " + Codec.MAX_DEPTH + " deep");
     }
@@ -103,7 +123,7 @@ public final class PlainValues {
       if (field == null) {
         Field.skip(tag, in);
       } else {
-        values.put(field.name(), read(field.shape(), field.open(tag, in), depth + 1));
+        values.put(field.name(), value(field.shape(), field.open(tag, in), depth + 1));
       }
     }
     return values;
