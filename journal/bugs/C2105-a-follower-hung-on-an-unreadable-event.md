@@ -8,6 +8,8 @@
 
 **Cause** An unreleased change had the followers repeat every call that ended in doubt.
 
-**Fix** That change was undone.
+**Fix** That change was undone, which was not enough (C3004): a client turns a query in doubt into a refusal, and followers repeat those. A node now answers such a query *invalid*, and the follower ends with that.
 
-**Test** None but the script that found it.
+**Cost** None.
+
+**Test** `AnswerJsonTest`.

@@ -70,6 +70,17 @@ internal static class ValueTests
         Same(Read(Codecs.OfTimeSpan, "PT-1M-0.000000199S").Ticks, -600_000_001);
     }
 
+    public static async Task AFloatThatALaterBuildHasWidenedIsNotRounded()
+    {
+        foreach (string wide in new[] { "1.677721725E7", "1.6777217E7", "1.0E300", "1.0E-50", "0.3333333333333333" })
+        {
+            await Fails<FormatException>(Task.Run(() => Read(Codecs.OfFloat, wide)));
+        }
+        string[] narrow = ["0.1", "0.33333334", "1.2621775E-29", "1.4E-45", "3.4028235E38", "NaN", "-Infinity"];
+        float[] values = [0.1f, 1f / 3, 1.2621775E-29f, float.Epsilon, float.MaxValue, float.NaN, float.NegativeInfinity];
+        Same(narrow.Select(it => Read(Codecs.OfFloat, it)).ToArray(), values);
+    }
+
     public static void AResultWithMillionsOfEscapesArrives() =>
         Holds(Read(Codecs.OfString, new string('\\', 6_000_000)) == new string('\\', 3_000_000), "it changed");
 

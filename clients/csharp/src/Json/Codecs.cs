@@ -34,10 +34,10 @@ namespace Tern.Json
         public static TextCodec<long> OfLong { get; } = Whole(it => it);
 
         /// <summary>For <c>float</c>.</summary>
-        public static Codec<float> OfFloat { get; } = Real(it => float.Parse(it, Invariant), float.IsFinite, "G9");
+        public static Codec<float> OfFloat { get; } = Real(Scalars.ParseFloat, float.IsFinite, Scalars.FormatFloat);
 
         /// <summary>For <c>double</c>.</summary>
-        public static Codec<double> OfDouble { get; } = Real(it => double.Parse(it, Invariant), double.IsFinite, "G17");
+        public static Codec<double> OfDouble { get; } = Real(it => double.Parse(it, Invariant), double.IsFinite, it => it.ToString("G17", Invariant));
 
         /// <summary>For <c>char</c>.</summary>
         public static TextCodec<char> OfChar { get; } = new(char.Parse, char.ToString);
@@ -169,11 +169,10 @@ namespace Tern.Json
             json => narrow(json.ReadInt64()),
             (json, it) => json.WriteRaw(it.ToString(null, Invariant)));
 
-        private static Codec<T> Real<T>(Func<string, T> parse, Func<T, bool> isFinite, string exactFormat)
-            where T : IFormattable => new(
+        private static Codec<T> Real<T>(Func<string, T> parse, Func<T, bool> isFinite, Func<T, string> format) => new(
             json => parse(json.ReadRealAsText()),
             (json, it) => json.WriteRaw(
-                isFinite(it) ? KeepingSign(it.ToString(exactFormat, Invariant)) : throw new InvalidCallException($"{it} cannot be sent; give a finite number")));
+                isFinite(it) ? KeepingSign(format(it)) : throw new InvalidCallException($"{it} cannot be sent; give a finite number")));
 
         // A node reads -0 as a whole number, which has no sign.
         private static string KeepingSign(string number) => number == "-0" ? "-0.0" : number;

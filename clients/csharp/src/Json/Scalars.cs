@@ -38,5 +38,30 @@ namespace Tern.Json
 
         public static string Format(TimeSpan duration) =>
             FormattableString.Invariant($"PT{(decimal)duration.Ticks / TimeSpan.TicksPerSecond}S");
+
+        /// <summary>A node writes a float to within its last digit, so any other number is a later build's double.</summary>
+        public static float ParseFloat(string text)
+        {
+            float value = float.Parse(text, CultureInfo.InvariantCulture);
+            string[] parts = text.Split('E', 'e');
+            int exponent = parts.Length > 1 ? int.Parse(parts[1], CultureInfo.InvariantCulture) : 0;
+            int decimals = parts[0].Split('.') is { Length: 2 } digits ? digits[1].Length : 0;
+            return Math.Abs(double.Parse(text, CultureInfo.InvariantCulture) - value) > 0.99 * Math.Pow(10, exponent - decimals)
+                ? throw new FormatException($"{text} does not fit a float")
+                : value;
+        }
+
+        /// <summary>With no more digits than it needs, so that a double 0.1 is sent back as it came.</summary>
+        public static string FormatFloat(float value)
+        {
+            for (int digits = 6; ; digits++)
+            {
+                string text = value.ToString("G" + digits, CultureInfo.InvariantCulture);
+                if (digits == 9 || float.Parse(text, CultureInfo.InvariantCulture) == value)
+                {
+                    return text;
+                }
+            }
+        }
     }
 }

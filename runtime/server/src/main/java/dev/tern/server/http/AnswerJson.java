@@ -34,6 +34,9 @@ final class AnswerJson {
     try {
       return render(method, answer, placed);
     } catch (Malformed | UncheckedIOException e) {
+      if (method.kind() == ActorMethod.Kind.QUERY && JsonCalls.NULL_KEY.equals(e.getMessage())) {
+        return Response.failure(400, "invalid", "the result has no JSON form: " + e.getMessage());
+      }
       // The call has run, so neither "refused" nor "invalid" would be true.
       LOG.error(
           "The result of {}.{} has no JSON form here", method.type().name(), method.name(), e);

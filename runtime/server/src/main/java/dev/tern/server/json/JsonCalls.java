@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns a JSON array into a method's arguments, and its result into JSON. Safe on any thread. */
 public final class JsonCalls {
+  /** Why a result has no JSON form at any node, whichever build that runs. */
+  public static final String NULL_KEY = "a map has null for a key; declare its keys @Nullable";
+
   private static final ObjectMapper JSON =
       new ObjectMapper(
               JsonFactory.builder()

@@ -148,7 +148,7 @@ record ToJson(Input in, JsonGenerator json) {
       for (int i = 0; i < size; i++) {
         if (Sizes.skipNull(in)) {
           // As a name it would meet the key "null".
-          throw new Malformed("a map has null for a key; declare its keys @Nullable");
+          throw new Malformed(JsonCalls.NULL_KEY);
         }
         json.writeFieldName(text(map.key()));
         copy(map.value(), depth);
