@@ -34,6 +34,7 @@ final class TentativeAnswers {
   private static final int JOURNAL_WAIT_MS = 1000;
 
   private static final int LOOK_AGAIN_MS = 25;
+  private static final int CHECK_AGAIN_MS = 100;
 
   /**
    * A call that has waited for other things stops waiting for the store this long before its end.
@@ -60,7 +61,7 @@ final class TentativeAnswers {
     boolean offered;
     boolean withNeighbour;
     boolean declined;
-    boolean checking;
+    long checksAtMs = Long.MIN_VALUE;
     boolean storeProvedSlow;
     long hurryAtMs = Long.MAX_VALUE;
 
@@ -325,13 +326,20 @@ final class TentativeAnswers {
   }
 
   private void checkStoreIfDeclined(Group group) {
-    if (group.declined && !group.checking && group.late(loop.millis())) {
-      group.checking = true;
-      shard.afterCheck(
-          () -> {
-            group.storeProvedSlow = true;
-            giveWhatIsDue();
-          });
+    long nowMs = loop.millis();
+    if (group.declined
+        && nowMs >= group.checksAtMs
+        && group.late(nowMs)
+        && !group.mayLeave(nowMs)) {
+      group.checksAtMs = nowMs + CHECK_AGAIN_MS;
+      shard
+          .lane()
+          .probe(
+              shard,
+              () -> {
+                group.storeProvedSlow = true;
+                giveWhatIsDue();
+              });
     }
   }
 }

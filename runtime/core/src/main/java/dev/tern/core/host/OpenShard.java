@@ -31,9 +31,11 @@ import dev.tern.core.effects.DeadLetterIndex;
 import dev.tern.core.link.ShardMessage;
 import dev.tern.core.ownership.EvacuationPacer;
 import dev.tern.core.ownership.Ownership;
+import dev.tern.core.ownership.OwnershipRecord;
 import dev.tern.core.ownership.ShardEvacuation;
 import dev.tern.core.port.Peer;
 import dev.tern.core.recovery.ShardContents;
+import dev.tern.core.sequencer.Sequencer;
 import dev.tern.core.shard.CallAttempt;
 import dev.tern.core.shard.HostStats;
 import dev.tern.core.shard.Outbox;
@@ -130,9 +132,20 @@ final class OpenShard {
         strangers = true;
       }
     }
-    shard.lapses().owed().open(ownership.homes()::activeIds);
+    shard.lapses().owed().open(this::mayOwePushes);
     tails.start();
     RestingCopySweep.start(shard, catalog, this::refreshCopy);
+  }
+
+  private List<ActorId> mayOwePushes(int region) {
+    return ownership.homes().activeIds().stream().filter(it -> !isInStep(it, region)).toList();
+  }
+
+  private boolean isInStep(ActorId actor, int region) {
+    return ownership.homes().active(actor) instanceof OwnershipRecord home
+        && home.loaded()
+        && home.sequencer() instanceof Sequencer sequencer
+        && sequencer.feed().hasSavedAll(region);
   }
 
   ShardContents contents() {

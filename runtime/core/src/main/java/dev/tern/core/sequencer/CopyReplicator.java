@@ -104,6 +104,14 @@ public final class CopyReplicator {
     return marked;
   }
 
+  /** Whether a region's copy follows, and has said that it has saved all that there is. */
+  public boolean hasSavedAll(int region) {
+    return !headerChanged
+        && followers.stream()
+            .filter(it -> it.region == region && it.following && !it.catchingUp)
+            .anyMatch(it -> !it.behind(seat.savedVersion()));
+  }
+
   /** Pushes again to each copy that has been silent for too long. */
   public void pursue(long nowMs) {
     Topology topology = shard.site().cluster().topology();

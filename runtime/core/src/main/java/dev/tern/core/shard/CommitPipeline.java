@@ -175,6 +175,17 @@ public final class CommitPipeline {
     }
   }
 
+  /**
+   * Runs a turn once the store has passed a fence check, which goes ahead even of a commit that has
+   * been sent again. Does nothing while the store is turning commits away.
+   */
+  public void probe(Shard shard, Runnable ifInTouch) {
+    if (flights.stream().noneMatch(it -> it.failed)
+        || flights.stream().anyMatch(it -> it.resent && !it.failed)) {
+      reads.hold(shard, ifInTouch);
+    }
+  }
+
   boolean awaitsCheck(long check) {
     return reads.awaits(check);
   }

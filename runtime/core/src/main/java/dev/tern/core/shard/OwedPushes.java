@@ -2,13 +2,14 @@ package dev.tern.core.shard;
 
 import dev.tern.core.ActorId;
 import java.util.Collection;
-import java.util.function.Supplier;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Which of a shard's copies may lack a push from before this epoch. A sequencer stays active until
- * every copy has saved what it pushed. So as a shard opens, each region names its active ones, and
- * the copies of all other actors are known to be current.
+ * every copy has saved what it pushed. So as a shard opens, each region names its active ones, but
+ * for those with which this region is in step, and the copies of all other actors are known to be
+ * current.
  *
  * <p>A set of actors is a word of bits, and may seem to have more than were put in it.
  */
@@ -16,7 +17,7 @@ public final class OwedPushes {
   public static final long ANY_ACTOR = -1;
 
   private final Shard shard;
-  private @Nullable Supplier<Collection<ActorId>> active;
+  private @Nullable IntFunction<Collection<ActorId>> owedTo;
   private long owed;
   private boolean allHeard;
 
@@ -24,15 +25,15 @@ public final class OwedPushes {
     this.shard = shard;
   }
 
-  /** Call this once the sequencers in the outbox are active, with a view of the active homes. */
-  public void open(Supplier<Collection<ActorId>> activeHomes) {
-    active = activeHomes;
-    add(owedFromHere());
+  /** Call this once the sequencers in the outbox are active, with what each region may be owed. */
+  public void open(IntFunction<Collection<ActorId>> owedToRegion) {
+    owedTo = owedToRegion;
+    add(owedFromHere(shard.site().cluster().region()));
   }
 
-  /** The actors of which this shard may owe some copy a push. */
-  public long owedFromHere() {
-    return active == null ? ANY_ACTOR : setOf(active.get());
+  /** The actors of which this shard may owe a region's copy a push. */
+  public long owedFromHere(int region) {
+    return owedTo == null ? ANY_ACTOR : setOf(owedTo.apply(region));
   }
 
   /** Takes a region's {@link #owedFromHere}, from its first answer to this epoch. */

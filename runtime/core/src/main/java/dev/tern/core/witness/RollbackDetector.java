@@ -546,7 +546,7 @@ public final class RollbackDetector {
         trusted,
         onDisk,
         0,
-        opens ? shard.lapses().owed().owedFromHere() : OwedPushes.ANY_ACTOR);
+        opens ? shard.lapses().owed().owedFromHere(witness.region) : OwedPushes.ANY_ACTOR);
   }
 
   private boolean heardEnough(long sinceMs) {

@@ -17,7 +17,6 @@ import dev.tern.testkit.world.World;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Promises 3 and 5 in a region whose own store is away. Its links to the others are healthy. */
 final class StoreAwayTest {
@@ -98,7 +97,6 @@ final class StoreAwayTest {
 
   /** A third region is cut off, so the sequencer owes it a push, and owes this copy none. */
   @Test
-  @ExpectedToFail("L62")
   void norDoesItAskBecauseAnotherRegionsCopyMissedSomething() {
     SimClient third =
         ticker

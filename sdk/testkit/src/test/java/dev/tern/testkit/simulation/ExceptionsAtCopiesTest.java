@@ -193,7 +193,6 @@ final class ExceptionsAtCopiesTest implements StoppableType.Judge {
 
   /** The store is in touch again at once, and would pass a fence check. */
   @Test
-  @ExpectedToFail("L61")
   void norForOneToWhichACommitHasToBeSentAgain() {
     scenario.east.store().slowDown(900);
     // By chance, a commit may be known at once to have failed.
