@@ -1,6 +1,6 @@
 # S181. After an accepted loss, a reminder or letter gets a second turn at an actor that lost nothing
 
-Fixed. All but the last two paragraphs tell of the time before that.
+**Partly fixed.** All but the last three paragraphs tell of the time before that.
 
 **Shows** One region had two groups. 40 actors each set a reminder for another, and all fired. One group then accepted a loss, and 6 receivers had a second turn. The operator had agreed to lose updates, and not to have others applied twice.
 
@@ -20,4 +20,7 @@ That fault is far more common, and an operator cannot tell which dead letters to
 
 **Closed** The command is gone, and a restore sets aside what is in doubt; see [one way back](../one-way-back.md). The three marked cases are now in `DoubtfulEffectsTest`, as restores. They fail with the planted bugs `restore-doubtful-letter-restamped` and `restore-overdue-reminder-fires`.
 
-**What a restore still repeats** If two actors both go back to before a letter between them, it has its turn again, which is its first in the receiver's history. A letter that this turn sends is a new one, though a third actor may have had its like.
+**Two actors that both go back** A letter between them has its turn again, and what that turn sent paid a third actor twice. A delivery now says which letters its sender held when it was restored. A receiver that has gone back too runs those apart, and sets aside their letters, reminders and timers.
+`DoubtfulEffectsTest#norDoesAReceiverThatWentBackTooPassItOnAgain` failed before.
+
+**Left** An update that a restore undid is taken for new if a client, a survivor's journal or a survivor's unacknowledged letter brings it again. Nothing tells it from one that waited out the loss, and to set aside the letters of all those would stop far more than it saves.

@@ -8,10 +8,10 @@
 
 **Cause** When the first term's reminder came due, `ActorExpiry` went by the running build alone. Nothing recorded the build between.
 
-**Fix** Each shard keeps the `ExpiryTerms` of the builds that have hosted it, and an actor has the longest since its last update. It takes that along when it moves. To wake every actor at a deploy would cost too much, and to record terms in the topology would make going back to a build wait for the directory.
+**Fix** Each shard keeps the `ExpiryTerms` of the builds that have hosted it, and an actor has the longest since its last update. It takes that along when it moves, and a backup holds the record for its restore. To wake every actor at a deploy would cost too much, and to record terms in the topology would make going back to a build wait for the directory.
 
-**Left** Builds that ran before disk format 7 are not on record. Nor does a backup hold the record, so a restored actor has the longer of the term at its last update and that of the running build.
+**Left** Builds that ran before disk format 7 are not on record. They left no trace of their terms, so nothing can mend that. A restore goes by the builds up to its backup, and the running one.
 
 **Cost** A shard writes once when its terms change. Disk format 7 adds them to a shard's own row, and a number to an expiry's reminder.
 
-**Test** `AlarmsTest#aShorterTermDoesNotUndoALongerOneThatTheActorSleptThrough`.
+**Test** `AlarmsTest#aShorterTermDoesNotUndoALongerOneThatTheActorSleptThrough`, and `RestoredExpiryTest`.

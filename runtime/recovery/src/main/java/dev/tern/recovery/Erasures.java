@@ -5,10 +5,13 @@ import dev.tern.core.Limits;
 import dev.tern.core.data.Erasure;
 import dev.tern.core.data.Lineage;
 import dev.tern.core.directory.Topology;
+import dev.tern.core.shard.StoreKeys;
+import dev.tern.core.store.Store;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -19,10 +22,13 @@ import java.util.stream.Stream;
 
 /** The erasures that a restore has heard of, from surviving regions and from backups. */
 final class Erasures {
-  private final Map<ActorId, Set<Erasure>> byActor = new HashMap<>();
+  private final Map<Integer, Map<ActorId, Set<Erasure>>> byShard = new HashMap<>();
 
   void add(Erasure erasure) {
-    byActor.computeIfAbsent(erasure.actor(), _ -> new LinkedHashSet<>()).add(erasure);
+    byShard
+        .computeIfAbsent(erasure.actor().shard(), _ -> new LinkedHashMap<>())
+        .computeIfAbsent(erasure.actor(), _ -> new LinkedHashSet<>())
+        .add(erasure);
   }
 
   /**
@@ -91,6 +97,15 @@ final class Erasures {
   }
 
   Set<Erasure> of(ActorId actor) {
-    return byActor.getOrDefault(actor, Set.of());
+    return byShard.getOrDefault(actor.shard(), Map.of()).getOrDefault(actor, Set.of());
+  }
+
+  /** What a shard is to keep, which is each actor's last. */
+  Stream<Store.Entry> rows(int shard) {
+    return byShard.getOrDefault(shard, Map.of()).values().stream()
+        .flatMap(
+            all ->
+                all.stream().reduce((a, b) -> b.covers(a.lineage(), a.version()) ? b : a).stream())
+        .map(it -> new Store.Entry(StoreKeys.erasure(it.actor()), it.toBytes()));
   }
 }

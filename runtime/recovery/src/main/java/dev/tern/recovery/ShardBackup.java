@@ -17,6 +17,7 @@ import dev.tern.core.ownership.OwnershipHeader;
 import dev.tern.core.recovery.LocationReport;
 import dev.tern.core.recovery.RecoveryRequest;
 import dev.tern.core.recovery.RecoveryResponse;
+import dev.tern.core.shard.ExpiryTerms;
 import dev.tern.core.shard.ShardMeta;
 import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.shard.StoredOutcome;
@@ -72,6 +73,7 @@ final class ShardBackup {
       }
     }
     ShardMeta.rowsOf(ShardMeta.lossesIn(entries)).forEach(snapshot::put);
+    ExpiryTerms.storedIn(entries).rows().forEach(snapshot::put);
     ShardMeta.forgottenIn(entries).forEach(snapshot::put);
     return snapshot;
   }

@@ -74,6 +74,17 @@ final class DoubtfulEffectsTest {
   }
 
   @Test
+  void norDoesAReceiverThatWentBackTooPassItOnAgain() {
+    confirm(Requests.moveIn(PAYER.key(), ""));
+    old.client("east")
+        .caller()
+        .call(Requests.payThrough(LAGGARD.key(), PAYER.key(), PAYEE), _ -> {});
+    awaitMailOf(LAGGARD);
+
+    loseAllThatFollows();
+  }
+
+  @Test
   void aLetterThatItsReceiverCannotHaveHadIsDelivered() {
     beginToPay(Requests.pay(PAYER.key(), PAYEE));
     restoreFrom(store.asStopped());
@@ -292,9 +303,13 @@ final class DoubtfulEffectsTest {
 
   private void beginToPay(Request request) {
     old.client("east").caller().call(request, _ -> {});
+    awaitMailOf(PAYER);
+  }
+
+  private void awaitMailOf(ActorId sender) {
     assertThat(
             old.world.runUntil(
-                () -> !store.keys(PAYER.shard(), StoreKeys.mail(PAYER)).isEmpty(), 2000))
+                () -> !store.keys(sender.shard(), StoreKeys.mail(sender)).isEmpty(), 2000))
         .isTrue();
   }
 
@@ -304,7 +319,9 @@ final class DoubtfulEffectsTest {
     assertThat(payments(PAYEE)).as("before the loss").isOne();
     StoppedStore latest = store.asStopped();
 
-    restoreFrom(shard -> (shard == PAYER.shard() ? older : latest).entries(shard));
+    restoreFrom(
+        shard ->
+            (shard == PAYER.shard() || shard == LAGGARD.shard() ? older : latest).entries(shard));
 
     assertThat(payments(PAYEE)).as("after the restore").isOne();
     assertThat(order(Action.LIST))

@@ -10,6 +10,7 @@ import dev.tern.core.data.Erasure;
 import dev.tern.core.data.ErasureStep;
 import dev.tern.core.data.StateQuery;
 import dev.tern.core.data.StateReader;
+import dev.tern.core.directory.Topology;
 import dev.tern.core.state.StateRestore;
 import dev.tern.testkit.probe.MultiProbeRef;
 import dev.tern.testkit.probe.MultiProbeType;
@@ -67,6 +68,29 @@ final class RestoredErasuresTest {
     BackupFolder later = drill.backUp(root.resolve("later"));
     Drill next = new Drill(2, "tern-2", 3, "west");
     next.choices = it -> it.heedingErasuresIn(List.of(later));
+    next.restore("west", before);
+
+    assertOnlyBoIsIn(next);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soDoesOneOfARegionThatCameAfterAllWhichKnew(boolean byLeaves) {
+    Drill heir = drill;
+    if (byLeaves) {
+      drill.rejoin("north");
+      drill.region("east").nodes().getFirst().requestLeave("north");
+      assertThat(
+              drill.world.runUntil(() -> drill.region("east").is(Topology.Standing.LEFT), 120_000))
+          .isTrue();
+    } else {
+      heir = new Drill(2, "tern-2", 3, "north");
+      heir.restore("north", drill.backUp(root.resolve("last")));
+    }
+    BackupFolder later = heir.backUp(root.resolve("later"), "north");
+    Drill next = new Drill(3, "tern-3", 3, "west");
+    next.choices = it -> it.heedingErasuresIn(List.of(later));
+
     next.restore("west", before);
 
     assertOnlyBoIsIn(next);

@@ -103,9 +103,9 @@ final class EraseCommand implements Callable<Integer> {
             StateRequests.json(requests.ask(path + "&cursor=" + cursors.get(target), new byte[0]));
         cursors.put(target, step.path("cursor").asText());
         step.path("left").forEach(it -> left.add(target + ": " + it.asText() + "."));
+        erased.put(target, Erasure.read(HexFormat.of().parseHex(step.path("record").asText())));
         if (step.path("done").asBoolean()) {
           cursors.remove(target);
-          erased.put(target, Erasure.read(HexFormat.of().parseHex(step.path("record").asText())));
           say(target + " is erased from every node.");
         }
       }

@@ -11,6 +11,7 @@ import dev.tern.core.call.CallMessage;
 import dev.tern.core.directory.Location;
 import dev.tern.core.shard.CallAttempt;
 import dev.tern.core.shard.EffectTimeSlice;
+import dev.tern.core.shard.ExpiryTerms;
 import dev.tern.core.shard.HostStats;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.state.Effect;
@@ -19,6 +20,7 @@ import dev.tern.core.state.Effect.Send;
 import dev.tern.core.state.LetterBudgetCharges;
 import dev.tern.core.state.LiveState;
 import dev.tern.core.state.StopCause;
+import dev.tern.core.store.Store;
 import dev.tern.core.trade.TradeMessage;
 import dev.tern.core.trade.TradeRecord;
 import java.util.List;
@@ -383,8 +385,10 @@ public final class ActorEffects {
    * Sets this shard's marks for an actor that was handed over. Save its header next.
    *
    * @param shiftS restates times from the clock of the shard that it came from
+   * @param memories those that came with it
    */
-  public void arrived(long shiftS) {
+  public void arrived(long shiftS, List<Store.Entry> memories) {
+    ExpiryTerms.among(memories).ifPresent(expiry::lengthenBy);
     agenda.shiftClock(shiftS);
     expiry.shiftClock(shiftS);
     agenda.resetAlarm(1);
@@ -487,7 +491,9 @@ public final class ActorEffects {
     unsaved |= own.fireTimers(timers);
     unsaved |= presence.admit();
     if (!letterbox.isEmpty()) {
-      letterbox.open(turns, this::roomBytesFor);
+      if (letterbox.open(turns, seat.location().era(), this::roomBytesFor)) {
+        take(mailbag.setLettersAside(seat.live().takeEffects(), Long.MAX_VALUE), seat.live());
+      }
       unsaved = true;
     }
     if (unsaved) {

@@ -105,7 +105,7 @@ final class ActorExpiry {
   boolean ripe(Reminder due, long version) {
     Term term = Term.of(due);
     boolean idleness = due.name().equals(IDLENESS);
-    long lengthMs = idleness ? longestMs(term) : term.lengthMs();
+    long lengthMs = idleness ? longestMs(term, shard.meta().expiryTerms()) : term.lengthMs();
     if (idleness && (lengthMs == ExpiryTerms.FOR_EVER || version != term.version())) {
       return false;
     }
@@ -140,14 +140,22 @@ final class ActorExpiry {
 
   /** For an actor that is handed over, to a shard that has not had the same builds. */
   void retire() {
+    lengthenBy(shard.meta().expiryTerms());
+  }
+
+  /** Gives the actor for good the term that it has under those of the shard that it comes from. */
+  void lengthenBy(ExpiryTerms terms) {
     if (agenda.find(IDLENESS) instanceof Reminder set) {
       Term term = Term.of(set);
-      set(IDLENESS, set.dueMs(), new Term(term.beganMs(), longestMs(term), term.version(), 0));
+      set(
+          IDLENESS,
+          set.dueMs(),
+          new Term(term.beganMs(), longestMs(term, terms), term.version(), terms.changes()));
     }
   }
 
-  private long longestMs(Term term) {
-    long sinceMs = shard.meta().expiryTerms().longestSinceMs(type.id(), term.change());
+  private long longestMs(Term term, ExpiryTerms terms) {
+    long sinceMs = terms.longestSinceMs(type.id(), term.change());
     return Math.max(term.lengthMs(), sinceMs);
   }
 

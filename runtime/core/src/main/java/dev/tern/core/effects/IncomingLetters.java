@@ -12,8 +12,10 @@ import dev.tern.core.shard.HostStats;
 import dev.tern.core.shard.Shard;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.ToLongFunction;
@@ -65,11 +67,16 @@ final class IncomingLetters {
    * saved in the same turn.
    *
    * @param roomBytes for a delivery, what its letters may have the actor send and schedule
+   * @param era the actor's
+   * @return whether it applied letters, all of which may have had a turn that a restore undid
    */
-  void open(LetterRunner turns, ToLongFunction<LetterBatch> roomBytes) {
+  boolean open(LetterRunner turns, int era, ToLongFunction<LetterBatch> roomBytes) {
     long wallMs = shard.site().loop().wallMs();
     senders.forget(wallMs);
-    List<LetterRunner.Turn> letters = freshLetters(roomBytes);
+    List<LetterRunner.Turn> fresh = freshLetters(roomBytes);
+    List<LetterRunner.Turn> repeated = era == 0 ? List.of() : perhapsRepeated(fresh, era);
+    // The others come again, so that their effects are not taken for repeated ones.
+    List<LetterRunner.Turn> letters = repeated.isEmpty() ? fresh : repeated;
     List<Answer> answers = turns.run(letters);
     for (int i = 0; i < letters.size(); i++) {
       if (!(answers.get(i) instanceof Answer.Refused)) {
@@ -86,6 +93,18 @@ final class IncomingLetters {
       arrival.attempt().answerAfterCommit(new Answer.Confirmed(0, answer.toBytes()));
     }
     arrivals.clear();
+    return !repeated.isEmpty() && answers.stream().anyMatch(Answer.Confirmed.class::isInstance);
+  }
+
+  /** Those that both their sender and this actor have been taken back to before. */
+  private List<LetterRunner.Turn> perhapsRepeated(List<LetterRunner.Turn> letters, int era) {
+    Map<ActorId, Long> doubts = new HashMap<>();
+    arrivals.forEach(
+        it -> doubts.merge(it.delivery().from(), it.delivery().doubtfulThrough(), Math::max));
+    return letters.stream()
+        .filter(it -> it.number() <= doubts.getOrDefault(it.from(), 0L))
+        .filter(it -> OutgoingLetters.eraOf(it.number()) < era)
+        .toList();
   }
 
   void read(Input in) {

@@ -17,9 +17,15 @@ import java.util.List;
  * @param floor the sender has durably finished with its letters below this number
  * @param stampMs never falls between the first letter and the farewell; see {@link SenderPositions}
  * @param backlogBytes all that the sender has waiting, by which the receiver gives it room
+ * @param doubtfulThrough the last letter that the sender held when it was restored, or 0
  */
 public record LetterBatch(
-    ActorId from, long floor, long stampMs, long backlogBytes, List<Item> items) {
+    ActorId from,
+    long floor,
+    long stampMs,
+    long backlogBytes,
+    List<Item> items,
+    long doubtfulThrough) {
   /** Stands where a call has its method. No generated method has it. */
   public static final int METHOD = 0;
 
@@ -115,7 +121,8 @@ public record LetterBatch(
             in.readVarLong(),
             in.readVarLong(),
             in.readVarLong(),
-            in.readList(Item::read));
+            in.readList(Item::read),
+            in.readVarLong());
     in.expectEnd();
     return delivery;
   }
@@ -124,7 +131,7 @@ public record LetterBatch(
     Output out = new Output();
     from.write(out);
     out.writeVarLong(floor).writeVarLong(stampMs).writeVarLong(backlogBytes);
-    out.writeList(items, LetterBatch::write);
+    out.writeList(items, LetterBatch::write).writeVarLong(doubtfulThrough);
     return Request.of(new Method(type), to.key(), out.toBytes()).withView(View.LATEST);
   }
 

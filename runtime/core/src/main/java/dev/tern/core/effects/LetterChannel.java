@@ -126,7 +126,13 @@ final class LetterChannel {
       bytes += next.letter.weightBytes();
     }
     long floor = items.isEmpty() ? lastNumber + 1 : items.getFirst().number();
-    return new LetterBatch(from, floor, stampMs, backlogBytes, items);
+    return new LetterBatch(from, floor, stampMs, backlogBytes, items, doubtfulThrough);
+  }
+
+  /** A delivery departs as its sender arrives, which is before that is told to doubt. */
+  LetterBatch withDoubts(LetterBatch it) {
+    return new LetterBatch(
+        it.from(), it.floor(), it.stampMs(), it.backlogBytes(), it.items(), doubtfulThrough);
   }
 
   void failed(long nowMs) {

@@ -154,6 +154,11 @@ final class OutgoingLetters {
     changed(channel);
   }
 
+  /** The era in which a letter was written. */
+  static int eraOf(long number) {
+    return (int) (number >>> ERA_SHIFT);
+  }
+
   private long nextNumber() {
     skipLostNumbers();
     return ++lastNumber;
@@ -355,7 +360,7 @@ final class OutgoingLetters {
     }
     post.caller()
         .call(
-            delivery.toRequest(type, channel.to),
+            channel.withDoubts(delivery).toRequest(type, channel.to),
             activation.<Answer>whileAwake(answer -> answered(channel, delivery, answer)));
   }
 

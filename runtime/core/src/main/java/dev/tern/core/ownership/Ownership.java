@@ -311,6 +311,10 @@ public final class Ownership {
     Bequeathed taken = new Bequeathed(bequest.ticket(), shard.clockS());
     Map<ActorId, List<Store.Entry>> outcomes = new LinkedHashMap<>();
     List<Store.Entry> memories = new ArrayList<>(bequest.memories());
+    shard
+        .memories()
+        .inherit(memories.stream().filter(it -> StoreKeys.isErasure(it.key())).toList());
+    memories.removeIf(it -> StoreKeys.isErasure(it.key()));
     memories.removeIf(shard.witnesses()::inherit);
     memories.removeIf(it -> StoreKeys.isMarkOfTaskAtCopy(it.key()) && tasks.adopt(it.value()));
     for (Store.Entry entry : memories) {

@@ -105,7 +105,7 @@ public final class OwnershipRecord extends Activation {
     resident().readHeader(header, shiftS);
     shard.memories().inherit(arrival.memories());
     if (affairs() instanceof ActorEffects affairs) {
-      affairs.arrived(shiftS);
+      affairs.arrived(shiftS, arrival.memories());
     }
     write(arrival.state(), null);
     shard.meta().changeLogs().note(id, arrival.state().length);

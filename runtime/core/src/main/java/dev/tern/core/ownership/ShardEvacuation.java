@@ -127,7 +127,7 @@ public final class ShardEvacuation {
                 pointers.isEmpty()
                     ? ""
                     : "the heir has not taken some pointers; check that it is within reach");
-            bequeath(List.of(), pointers, page, this::moveActors, this::bequeathTrades);
+            bequeath(List.of(), pointers, page, this::moveActors, this::bequeathErasures);
           } else if (exodus.take(this, () -> resume(from))) {
             await(whyStill(held.getFirst()));
             held.forEach(actor -> exodus.pace(() -> shard.run(() -> move(actor))));
@@ -162,6 +162,14 @@ public final class ShardEvacuation {
       await(whyStill(held.getFirst()));
       shard.schedule(LOOK_AGAIN_MS, () -> awaitHandovers(held, from));
     }
+  }
+
+  /** The heir may have joined since they were made. */
+  private void bequeathErasures() {
+    bequeathAll(
+        StoreKeys.erasureMark(),
+        it -> Optional.of(it).filter(_ -> StoreKeys.isErasure(it.key())),
+        this::bequeathTrades);
   }
 
   /** They may be many, so they go before the copies are closed. */

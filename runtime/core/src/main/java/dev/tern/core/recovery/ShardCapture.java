@@ -100,6 +100,7 @@ final class ShardCapture extends ShardReader implements Commit.Visitor {
             shard.meta().forgottenThroughMs(),
             shard.meta().keysForgottenThroughMs(),
             shard.meta().leaps()));
+    present.addAll(shard.meta().expiryTerms().rows());
     List<byte[]> deleted = new ArrayList<>();
     for (long bytes = 0; scanned() && !recorded.isEmpty() && bytes < PAGE_BYTES; ) {
       Map.Entry<byte[], Optional<byte[]>> write = recorded.pollFirstEntry();

@@ -3,9 +3,12 @@ package dev.tern.core.shard;
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
+import dev.tern.core.store.Store;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * The terms of expiry that a shard's hosts have had. A longer term, or none, applies to all actors
@@ -18,6 +21,9 @@ public record ExpiryTerms(int changes, List<TermOfType> terms) {
   public static final long FOR_EVER = Long.MAX_VALUE;
 
   static final ExpiryTerms UNKNOWN = new ExpiryTerms(0, List.of());
+
+  /** Of a backup's row, which goes with each restored actor. No store has it. */
+  private static final byte[] KEY = StoreKeys.after(StoreKeys.memoryOfRegion(0));
 
   private static final int IN_FORCE = Integer.MAX_VALUE;
 
@@ -55,6 +61,28 @@ public record ExpiryTerms(int changes, List<TermOfType> terms) {
     return changes > 0 && next.equals(terms)
         ? this
         : new ExpiryTerms(changes + 1, List.copyOf(next));
+  }
+
+  /** What a backup holds of them. */
+  public List<Store.Entry> rows() {
+    return changes == 0 ? List.of() : List.of(new Store.Entry(KEY, toBytes()));
+  }
+
+  /** Those of a shard whose store holds these entries. */
+  public static ExpiryTerms storedIn(List<Store.Entry> entries) {
+    return ShardMeta.storedIn(entries).expiryTerms();
+  }
+
+  /** Those that a backup's {@link #rows} hold. */
+  public static Optional<ExpiryTerms> among(List<Store.Entry> rows) {
+    return rows.stream()
+        .filter(ExpiryTerms::areIn)
+        .findAny()
+        .map(it -> read(new Input(it.value())));
+  }
+
+  static boolean areIn(Store.Entry row) {
+    return Arrays.equals(row.key(), KEY);
   }
 
   static ExpiryTerms read(Input in) {

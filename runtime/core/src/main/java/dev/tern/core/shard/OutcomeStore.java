@@ -199,6 +199,13 @@ public final class OutcomeStore {
    */
   public void inherit(List<Store.Entry> entries) {
     for (Store.Entry entry : entries) {
+      if (ExpiryTerms.areIn(entry)) {
+        continue;
+      }
+      if (StoreKeys.isErasure(entry.key())) {
+        shard.put(entry.key(), entry.value());
+        continue;
+      }
       if (ExpiredTaskDays.areIn(entry)) {
         shard.forgotten().inherit(entry);
         continue;

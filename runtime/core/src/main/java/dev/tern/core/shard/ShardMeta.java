@@ -218,7 +218,7 @@ public final class ShardMeta {
         stored.forgottenThroughMs(), stored.keysForgottenThroughMs(), stored.leaps());
   }
 
-  private static Stored storedIn(List<Store.Entry> entries) {
+  static Stored storedIn(List<Store.Entry> entries) {
     return StoppedStore.valueIn(entries, StoreKeys.META)
         .map(value -> Stored.read(new Input(value)))
         .orElse(Stored.FRESH);

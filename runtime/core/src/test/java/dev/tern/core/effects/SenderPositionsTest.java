@@ -111,7 +111,7 @@ final class SenderPositionsTest {
   }
 
   private static LetterBatch farewell(ActorId from, long stampMs) {
-    return new LetterBatch(from, 2, stampMs, 0, List.of());
+    return new LetterBatch(from, 2, stampMs, 0, List.of(), 0);
   }
 
   private static LetterBatch letters(long stampMs, long... numbers) {
@@ -124,6 +124,7 @@ final class SenderPositionsTest {
         numbers[0],
         stampMs,
         0,
-        Arrays.stream(numbers).mapToObj(it -> new LetterBatch.Item(it, 9, new byte[0])).toList());
+        Arrays.stream(numbers).mapToObj(it -> new LetterBatch.Item(it, 9, new byte[0])).toList(),
+        0);
   }
 }

@@ -31,6 +31,11 @@ public class Tenant {
   }
 
   @Update
+  public void payThrough(UpdateContext context, String agent, String to) {
+    context.send(TenantRef.to(agent).pay(to));
+  }
+
+  @Update
   public void payOrKeep(UpdateContext context, String to) {
     context.send(TenantRef.to(to).receive().orElse(TenantRef.self().receive()));
   }
