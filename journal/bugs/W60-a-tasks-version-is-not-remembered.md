@@ -19,4 +19,4 @@
 **Second fix** A task's confirmation, and so its stored outcome, holds the versions of up to 1,024 other shared actors that it or its nested tasks updated. A Java client or a socket notes them.
 Each goes by a digest, so that no caller learns a key. It costs about 10 bytes and one hash for each.
 
-**Left** No JSON reply has those versions, and no rejection. The `latest` view has the update. `MonotonicReadTest#andForWhatATaskHasDoneToAnotherActor` failed before the second fix.
+**Left** No JSON reply has those versions, and no rejection. The `latest` view has the update. `MonotonicReadTest#andForWhatATaskHasDoneToAnotherActor` failed before the second fix, and `#evenIfTheTaskIsThenRejected` is expected to fail.

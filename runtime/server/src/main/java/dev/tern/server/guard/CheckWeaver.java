@@ -53,7 +53,8 @@ final class CheckWeaver implements CodeTransform {
     ClassFile files = ClassFile.of(ClassFile.ClassHierarchyResolverOption.of(hierarchy));
     try {
       ClassModel type = files.parse(original);
-      return weaveChecks(files, files.transformClass(type, WriteWeaver.of(type, calls)));
+      byte[] marked = files.transformClass(type, WriteWeaver.of(type, calls));
+      return weaveChecks(files, StandInWeaver.weave(files, marked));
     } catch (IllegalArgumentException _) {
       // A method may have room for the checks alone, which matter more.
       calls.giveUp();

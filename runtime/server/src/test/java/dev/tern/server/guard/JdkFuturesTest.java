@@ -44,7 +44,7 @@ final class JdkFuturesTest {
 
   @Test
   void withinATaskTheyAreItsOwnAndEndAlike() throws Exception {
-    var joins = woven();
+    var joins = woven(Joins.class);
     TaskContext task = fake(TaskContext.class, _ -> new OfTask<>());
     List<CompletableFuture<?>> made;
     ActorThread thread = ActorThread.enter(new ActorCode("a test", null, 60_000), 0, task);
@@ -64,18 +64,16 @@ final class JdkFuturesTest {
     assertThat(joins.apply(first)).noneMatch(OfTask.class::isInstance);
   }
 
-  @SuppressWarnings("unchecked") // It is a copy of Joins.
-  private static Function<CompletableFuture<?>, List<CompletableFuture<?>>> woven()
-      throws Exception {
-    try (var in = Joins.class.getResourceAsStream("JdkFuturesTest$Joins.class")) {
+  @SuppressWarnings("unchecked") // It is a copy of that class.
+  static <T, R> Function<T, R> woven(Class<? extends Function<T, R>> type) throws Exception {
+    try (var in = type.getResourceAsStream("/" + type.getName().replace('.', '/') + ".class")) {
       byte[] bytes =
           CheckWeaver.weave(
               Objects.requireNonNull(in).readAllBytes(),
               ClassHierarchyResolver.defaultResolver(),
               new KnownCalls(_ -> Optional.empty()));
       Class<?> copy = MethodHandles.lookup().defineHiddenClass(bytes, true).lookupClass();
-      return (Function<CompletableFuture<?>, List<CompletableFuture<?>>>)
-          copy.getConstructor().newInstance();
+      return (Function<T, R>) copy.getConstructor().newInstance();
     }
   }
 }

@@ -19,9 +19,11 @@ import dev.tern.testkit.tasks.WalletRef;
 import dev.tern.testkit.tasks.WalletType;
 import dev.tern.testkit.world.SimProcess;
 import dev.tern.testkit.world.World;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A caller is not shown less of a multi-instance actor than it has been told. */
 final class MonotonicReadTest {
@@ -115,6 +117,17 @@ final class MonotonicReadTest {
 
   @Test
   void andForWhatATaskHasDoneToAnotherActor() {
+    assertPoolIsSeenAfterTaskWith(List.of(), Answer.Confirmed.class);
+  }
+
+  @Test
+  @ExpectedToFail("W60")
+  void evenIfTheTaskIsThenRejected() {
+    assertPoolIsSeenAfterTaskWith(
+        List.of(new Job.Branch(Job.Kind.COLLECT, "~57~nowhere", "")), Answer.Rejected.class);
+  }
+
+  private void assertPoolIsSeenAfterTaskWith(List<Job.Branch> more, Class<?> outcome) {
     scenario.deploy(
         new Catalog(
             List.of(MultiProbeType.INSTANCE, WalletType.INSTANCE, SharedWalletType.INSTANCE),
@@ -127,7 +140,11 @@ final class MonotonicReadTest {
     scenario.settled(scenario.inEast, task.withIdempotencyKey("first"));
     scenario.settled(scenario.inWest, look);
     scenario.west.store().slowDown(800);
-    scenario.call(scenario.inWest, task.withIdempotencyKey("second"));
+    List<Job.Branch> branches = new ArrayList<>(more);
+    branches.addFirst(new Job.Branch(Job.Kind.POOL, "", ""));
+    Request second = WalletRef.Requests.work("w", new Job(1, "", branches));
+    assertThat(scenario.call(scenario.inWest, second.withIdempotencyKey("second")).getFirst())
+        .isInstanceOf(outcome);
 
     assertThat(version(scenario.call(scenario.inWest, look).getFirst())).isEqualTo(2);
   }
