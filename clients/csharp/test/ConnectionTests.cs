@@ -27,20 +27,26 @@ internal static class ConnectionTests
 
     public static async Task AClientKeepsToTheSubjectThatItWasFirstTakenFor()
     {
-        string subject = "guest";
-        using var script = new Script(it => it.Token = () => TokenOf(subject));
-        Task appended = script.Single.Append("a");
-        script.Asked().Break();
+        await KeepsTo("{'sub':'guest'}", "{'sub':'ana'}");
+        await KeepsTo("{'sub': 76561198000000001}", "{'sub': 76561198000000002}");
+        await KeepsTo("{'iss':'steam','sub':'7'}", "{'iss':'epic','sub':'7'}");
 
-        subject = "ana";
-        script.RunFor(1000);
+        static async Task KeepsTo(string claims, string later)
+        {
+            using var script = new Script(it => it.Token = () => TokenWith(claims));
+            Task appended = script.Single.Append("a");
+            script.Asked().Break();
 
-        await Fails<InDoubtException>(appended, "another subject");
+            claims = later;
+            script.RunFor(1000);
+
+            await Fails<InDoubtException>(appended, "another subject");
+        }
     }
 
     public static void ATokenIsRenewedOnItsSocketBeforeItExpires()
     {
-        using var script = new Script(it => it.Token = () => TokenOf("ana")) { ExpiresInMs = 10_000 };
+        using var script = new Script(it => it.Token = () => TokenWith("{'a':[1],'sub':'ana'}")) { ExpiresInMs = 10_000 };
 
         Same(script.Asked().All("op"), new[] { "renew" });
         Holds(script.SteadyMs is >= 7000 and <= 9000, $"it came after {script.SteadyMs} ms");
@@ -163,6 +169,6 @@ internal static class ConnectionTests
 
     private static string Value(int version) => $""" "mark":"m{version}","status":"confirmed","result":[],"version":{version} """;
 
-    private static Task<string> TokenOf(string subject) =>
-        Task.FromResult($"e30.{Convert.ToBase64String(Encoding.UTF8.GetBytes($$"""{"a":[1],"sub":"{{subject}}"}""")).TrimEnd('=')}.{Guid.NewGuid()}");
+    private static Task<string> TokenWith(string claims) =>
+        Task.FromResult($"e30.{Convert.ToBase64String(Encoding.UTF8.GetBytes(claims.Replace('\'', '"'))).TrimEnd('=')}.{Guid.NewGuid()}");
 }

@@ -89,11 +89,16 @@ function own(frame: Frame): string {
   return withFields(encode(frame), { id: OWN_ID });
 }
 
+const STRING_OR_NUMBER = /"(?:[^"\\]|\\.)*"|-?\d[\d.eE+-]*/g;
+
 /** Whom a token names. Whether it is genuine is for the nodes to say. */
 function subjectOf(token: string | undefined): unknown {
   try {
     const claims = atob(token!.split(".")[1]!.replace(/-/g, "+").replace(/_/g, "/"));
-    return JSON.parse(new TextDecoder().decode(Uint8Array.from(claims, (it) => it.charCodeAt(0)))).sub;
+    const text = new TextDecoder().decode(Uint8Array.from(claims, (it) => it.charCodeAt(0)));
+    // Numbers are read as their text, as a node reads them.
+    const { iss, sub } = JSON.parse(text.replace(STRING_OR_NUMBER, (it) => (it.startsWith('"') ? it : `"${it}"`)));
+    return JSON.stringify([iss, sub]);
   } catch {
     return undefined;
   }

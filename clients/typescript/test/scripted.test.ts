@@ -165,15 +165,21 @@ describe("against scripted nodes", { timeout: 60_000 }, () => {
   });
 
   test("a client keeps to the subject that it was first taken for", async (t) => {
-    const tokenOf = (sub: string) => `e30.${Buffer.from(JSON.stringify({ sub })).toString("base64url")}.x`;
-    let token = tokenOf("guest");
-    const script = new Script(t, { token: () => token });
-    const appended = script.client.actor(SingleLog, "k").append("a");
-    const socket = await script.asked();
-    token = tokenOf("ana");
-    socket.emit("close");
+    const tokenOf = (claims: string) => `e30.${Buffer.from(claims).toString("base64url")}.x`;
+    for (const [first, second] of [
+      ['{"sub":"guest"}', '{"sub":"ana"}'],
+      ['{"sub": 76561198000000001}', '{"sub": 76561198000000002}'],
+      ['{"iss":"steam","sub":"7"}', '{"iss":"epic","sub":"7"}'],
+    ] as const) {
+      let token = tokenOf(first);
+      const script = new Script(t, { token: () => token });
+      const appended = script.client.actor(SingleLog, "k").append("a");
+      const socket = await script.asked();
+      token = tokenOf(second);
+      socket.emit("close");
 
-    await assert.rejects(appended, { name: "InDoubt", message: /another subject/ });
+      await assert.rejects(appended, { name: "InDoubt", message: /another subject/ });
+    }
   });
 
   test("a tentative answer's version is remembered too", async (t) => {
