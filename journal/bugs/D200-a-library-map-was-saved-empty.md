@@ -15,3 +15,5 @@ or `writeExternal`, a native method of its objects, and `Unsafe`. A superclass f
 **Cost** A studio's own class in another module, with a transient cache, is refused too, for nothing tells it from a library's. `@StoredWhole` on the actor lets it in.
 
 **Left** State in a static table, keyed by a plain field, shows no sign. Nor is a library looked at again if it is replaced by one that only adds a transient field.
+A static table of states has the same declarations as a static cache of constants, and a library has no source to tell them by. To refuse both would refuse ordinary classes, such as most that hold a currency or a unit.
+`HiddenStateTest#soIsOneWhoseStateLiesInAStaticTable` is expected to fail.

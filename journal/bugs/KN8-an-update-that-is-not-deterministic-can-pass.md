@@ -8,6 +8,6 @@
 
 **Takes** plain use, with a bug in the game. **Evidence** reading.
 
-**Left to try** None named.
+**Why it is left** No check can decide of all code whether a clock or a die reaches its result, and libraries read both harmlessly, for logs and hashing. A confirmed update is run for good only once, so only a tentative answer can differ.
 
-**Test** None.
+**Test** `UnreportedChanceTest` has a case that is expected to fail, and one for D202.

@@ -17,4 +17,6 @@ prizes too, and `RulesTest.aVoucherThatAnEarlierBuild…` failed without that.
 
 **Attacked again.** By reading: such a voucher is remembered only until it leaves the last 100 prizes, which is the cost above.
 
+**No more can be mended.** The earlier build has forgotten such a voucher, so its account is stored exactly as one that never redeemed it.
+
 **Found by** The reviewers of `675720e5`.

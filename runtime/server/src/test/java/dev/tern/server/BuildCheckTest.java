@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class BuildCheckTest {
   @TempDir Path app;
@@ -64,6 +65,21 @@ final class BuildCheckTest {
   @Test
   void aWholeBuildIsFit() {
     assertThat(BuildCheck.after(List.of(app)).requireFit(List.of(app))).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("U17")
+  void aBuildWhoseLibraryLacksAClassIsNotFit() throws IOException {
+    Path library =
+        Files.writeString(
+            app.resolve("Dice.java"),
+            "package other; public class Dice { public static long roll() { return new Charts().pips; } } class Charts { long pips; }");
+    String[] arguments = {"-proc:none", "-d", app.toString(), library.toString()};
+    assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, arguments)).isZero();
+    BuildCheck check = BuildCheck.after(List.of(app));
+    Files.delete(app.resolve("other/Charts.class"));
+
+    assertThatThrownBy(() -> check.requireFit(List.of(app))).isInstanceOf(BadConfig.class);
   }
 
   @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A class whose state lies outside its plain fields is refused, with the name of what holds it. */
 class HiddenStateTest {
@@ -18,6 +19,7 @@ class HiddenStateTest {
           class Handle implements AutoCloseable { int descriptor; public void close() {} }
           class Dice extends Random { private static final long serialVersionUID = 1; }
           class Tuned { final float loadFactor = 1; }
+          class Pooled { static final List<long[]> TABLES = new ArrayList<>(); int slot; long[] table() { return TABLES.get(slot); } }
           class Plain { static transient int made; int size; }
           """);
 
@@ -42,6 +44,12 @@ class HiddenStateTest {
           """)
   void itIsRefused(String members, String reason) {
     assertThat(hero("", members).complaints()).singleElement().asString().contains(reason, "loot");
+  }
+
+  @Test
+  @ExpectedToFail("D200")
+  void soIsOneWhoseStateLiesInAStaticTable() {
+    assertThat(hero("", "Pooled loot;").complaints()).isNotEmpty();
   }
 
   @Test
