@@ -1,5 +1,7 @@
 # E120. A task that read over 8 MiB between two updates stayed half done
 
+**Fixed** for every task that this release begins. One that an older build logged without its answers stays stuck.
+
 **Showed** A task made a debit, read two results of 4.5 MB, and sent a credit into a partition. Each retry was *in doubt*, and blamed the task's code for making other calls. The credit never came.
 
 **Found by** a tester, on real processes.

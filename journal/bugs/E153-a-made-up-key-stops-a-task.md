@@ -1,5 +1,7 @@
 # E153. A task that updates a key of a region which never joined stays half done
 
+**Fixed** for every task that this release begins. One that an older build logged with such an update stays stuck.
+
 **Showed** A task made a debit and credited `~9~bob`, in a cluster with no region 9. Every retry was in doubt, so its refund never ran. A letter to that key gets its `orElse`.
 
 **Found by** a tester, on real processes.

@@ -1,5 +1,7 @@
 # E160. A task took a lost result for a failure, and refunded an applied update
 
+**Partly fixed.** No wrong answer is left, but a task whose result an earlier release did not keep is stuck. Its code needs a value that exists nowhere, and to make the update again would apply it twice.
+
 **Showed** A task repeated 40 keys with large results, and refunded any update that failed. It refunded four that had been applied, and was confirmed.
 
 **Found by** a tester, on real processes.

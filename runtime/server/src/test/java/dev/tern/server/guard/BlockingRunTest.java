@@ -196,6 +196,23 @@ final class BlockingRunTest {
   }
 
   @Test
+  @ExpectedToFail("E92")
+  void norDoesTheInterruptOfWorkThatWaits() {
+    long[] purses = {100, 0};
+    Callable<Object> transfer =
+        () -> {
+          synchronized (this) {
+            purses[0] -= 30;
+            Thread.sleep(20_000);
+            return purses[1] += 30;
+          }
+        };
+
+    assertThat(start(transfer, 100)).succeedsWithin(PATIENCE);
+    assertThat(purses).containsExactly(70, 30);
+  }
+
+  @Test
   void butTheWorkIsStoppedOnceItHasGivenUpTheLock() {
     Callable<Object> work =
         () -> {
