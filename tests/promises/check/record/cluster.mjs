@@ -12,7 +12,7 @@ import { until } from "./tools.mjs";
 export const TERN = fileURLToPath(new URL("../../../../tern", import.meta.url));
 const ACTORS = fileURLToPath(new URL("../actors", import.meta.url));
 
-/** Runs a program, and fails with its output unless it exits with 0 in time. */
+/** Runs a program, and fails unless it exits with 0 in time. The error ends as the output does, and has all of that as its cause. */
 export function execute(program, args, seconds = 150) {
   return new Promise((resolve, reject) => {
     const child = spawn(program, args.map(String), { stdio: ["ignore", "pipe", "pipe"] });
@@ -25,7 +25,7 @@ export function execute(program, args, seconds = 150) {
       clearTimeout(timer);
       const how = code === null ? `took over ${seconds} s` : `exited with ${code}`;
       if (code === 0) resolve(output);
-      else setTimeout(() => reject(new Error(`${program} ${args.join(" ")} ${how}: ${output.trim().slice(-1500)}`)), 100);
+      else setTimeout(() => reject(new Error(`${program} ${args.join(" ")} ${how}: ${output.trim().slice(-1500)}`, { cause: output })), 100);
     });
   });
 }

@@ -31,7 +31,7 @@ const without = (region, dark) => ({ ...region, nodes: region.nodes.filter((node
  * What a command printed, if it exited with a failure, as it must.
  * @type {(command: Promise<string>) => Promise<string>}
  */
-const complaintOf = (command) => command.then(() => "", (error) => error.message);
+const complaintOf = (command) => command.then(() => "", (error) => error.cause ?? error.message);
 
 /** A zone loses its power. The two other nodes of its region then crash or stop, in turn. */
 export const zone = {
