@@ -34,4 +34,4 @@ Runs this small mostly measure fixed costs and the JIT, so they would hide a dea
 | `77c1a9ed` | 1 | 753 | 2 | 0 | 1.03 |
 | `a6b19136` | 7 | 564 | 57 | 71 | 5.77 |
 
-A call takes 39% more CPU, by the medians. No run broke a rule of safety. The failed calls are [T2002](bugs/T2002-calls-fail-in-the-peaks-faults.md).
+A call takes 39% more CPU, by the medians. No run broke a rule of safety. The failed calls are [T2002](bugs/T2002-calls-fail-in-the-peaks-faults.md): the loading was still being shipped.

@@ -1,6 +1,6 @@
 # L61. A tentative answer waited up to a second for a slow disk
 
-Partly fixed. The slowest answers still take over half a second.
+**Partly fixed.** The lobby's slowest answers took over half a second, and that has not been traced.
 
 It came with the fix of [M15](M15-a-dead-host-loses-answered-updates.md).
 
@@ -16,10 +16,11 @@ That second is for a host that has been isolated, and cannot tell its own fault 
 **Cost** A store is slow from its first commit of over 100 ms, and no longer from its dozenth. An update that is answered then is lost, and rejected, if its host dies before that commit is through.
 While the store is well, an answer still waits for one commit: the lobby's median is 7.3 ms, where it was 1.6 before M15's fix. Its 99.9th percentile fell only from about 750 ms to between 540 and 620, where it was 175. We did not trace the rest.
 
-**Left** Once a commit has failed, a fence check waits behind it until it has been sent again and is through (`Lane.holdRead`). On a slow disk an answer then waits its whole second, though the store is in touch.
-`ExceptionsAtCopiesTest#norForOneToWhichACommitHasToBeSentAgain` shows that, with 1,002 ms, and is expected to fail. It passed in a trial that let the check go ahead. That was not kept: the rule spares a failing store further requests, and no seeds were run without it.
+**After a failed commit** a fence check waited until that had been sent again and was through. On a slow disk an answer then waited its whole second, though the store was in touch.
+This check now goes ahead of such a commit (`CommitPipeline.probe`), and is repeated every 100 ms. None is made while the store turns commits away.
+`ExceptionsAtCopiesTest#norForOneToWhichACommitHasToBeSentAgain` failed before, with 1,002 ms, and passes.
 
-In the simulator, the first call to a copy that its region has never used also took 1,008 ms on such a disk, and 159 on a sound one. We do not know whether either wait is the one that the lobby shows.
+**Left** In the simulator, the first call to a copy that its region has never used also took 1,008 ms on such a disk, and 159 on a sound one. We do not know whether either wait is the one that the lobby shows.
 
 **Attacked** `ExceptionsAtCopiesTest#anUpdateThatWasAnsweredAheadOfASlowDiskGetsAVerdictThoughItsHostDies` loses such updates, with keys and without. Each was rejected as lost, and none was applied.
 With a commit interval of 400 ms and a store that was well, four crashes lost nothing. By reading, an early answer leaves its key's note for [K18](K18-a-resent-update-changes-its-place.md).

@@ -1,6 +1,6 @@
 # L62. After a shard had moved, the first call to each copy waited for another region
 
-Partly fixed. At some copies it still does. `StoreAwayTest#norDoesItAskBecauseAnotherRegionsCopyMissedSomething` shows that.
+**Partly fixed.** A copy still asks if it shares its bit, one of 64, with an actor that may be owed a push, or while any region has yet to answer its shard.
 
 It came with the fix of [M14](M14-old-view-called-current.md).
 
@@ -13,6 +13,8 @@ Once all regions have answered, the copies of all other actors are current, and 
 
 **Test** `StoreAwayTest#aSuccessorServesACopyThatMissedNothingWithoutAskingItsSequencer`, where the read took 173 ms before. M14's tests pass unchanged. At that scale, [rule 7 held in two runs of three](../earlier-results.md#speed). The third missed one window, by slow syncs.
 The three fixes were run together, so the lobby does not show which of them mended rule 7.
+
+An answer leaves out the sequencers with which the asking region is in step. Before, a copy asked because a third region was cut off: `StoreAwayTest#norDoesItAskBecauseAnotherRegionsCopyMissedSomething` failed, and passes.
 
 **Cost** A note of marks has eight more bytes. The set has 64 bits, so in a shard with many active actors some copies still ask.
 
