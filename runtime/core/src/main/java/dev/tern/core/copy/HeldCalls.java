@@ -89,6 +89,7 @@ final class HeldCalls {
     held.add(new Held(attempt, news, nowMs));
     // It may have waited already, for the shard to open or the copy to load.
     subscription.waitAtMostUntil(attempt.deadlineMs() - SPARE_MS);
+    keepOldestInTime();
 
     // One leaves for each that comes, so that the host's intake feels what the calls cost.
     if (thawing && !worthWaiting() && !slowCalls().delays(held.getFirst().attempt())) {
@@ -106,12 +107,21 @@ final class HeldCalls {
     if (held.isEmpty() || thawing) {
       return;
     }
+    keepOldestInTime();
     if (!copyUnfit()) {
       thawing = true;
       Runnable slice = activation.pinned(this::serveSome);
       shard.site().chores().addSlice(() -> shard.run(slice));
     } else if (held.getFirst().attempt().answered()) {
       held.removeIf(it -> it.attempt().answered());
+    }
+  }
+
+  /** The wait for the sequencer may have begun anew since that call came. */
+  private void keepOldestInTime() {
+    CallAttempt oldest = held.getFirst().attempt();
+    if (!oldest.answered()) {
+      subscription.waitAtMostUntil(oldest.deadlineMs() - SPARE_MS);
     }
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.shard.HostStats;
+import dev.tern.testkit.world.SimLinks;
 import dev.tern.testkit.world.World;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,12 +19,13 @@ final class WaitsTest {
   private final TickerCluster ticker = new TickerCluster(1, 1);
   private final World world = ticker.world;
   private final List<Answer> answers = new ArrayList<>();
+  private SimLinks.Cut farStoreAway;
 
   @BeforeEach
   void theSequencerOfAColdCopyIsWithinReachAndDoesNotAnswer() {
     ticker.call(ticker.farClient, TickerRef.Requests.publish(COLD, 7));
     world.runForMs(10_000);
-    ticker.cutOff(ticker.farClient.region().store().process());
+    farStoreAway = ticker.cutOff(ticker.farClient.region().store().process());
   }
 
   @Test
@@ -65,6 +67,27 @@ final class WaitsTest {
     world.runForMs(2000);
 
     assertThat(answers).hasExactlyElementsOfTypes(Answer.Tentative.class, Answer.Tentative.class);
+  }
+
+  /** An outage in the shard's past puts the first push in doubt, so the later call asks again. */
+  @Test
+  void forTheFirstPushToBeSavedAndThenForALaterCallsWait() {
+    ticker.cluster.links().remove(farStoreAway);
+    SimLinks.Cut outage = ticker.cut((from, to) -> !from.region().equals(to.region()));
+    world.runForMs(3000);
+    ticker.cluster.links().remove(outage);
+    world.runForMs(5000);
+    ticker.near.store().slowDown(5000);
+    ticker.client.caller().callOnce(ticker.tick(false), false, _ -> {});
+    world.runForMs(1200);
+
+    send(TickerRef.Requests.headline(COLD));
+    world.runForMs(850);
+    send(TickerRef.Requests.headline(COLD));
+    world.runForMs(2000);
+
+    assertThat(answers).hasOnlyElementsOfType(Answer.Confirmed.class).hasSize(2);
+    answers.forEach(it -> assertThat(TickerCluster.valueOf(it)).isEqualTo(7));
   }
 
   private void send(Request request) {
