@@ -3,7 +3,6 @@ package dev.tern.core.witness;
 import dev.tern.api.spi.Answer;
 import dev.tern.core.cluster.Cluster;
 import dev.tern.core.shard.HostStats;
-import dev.tern.core.shard.OwedPushes;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.store.Store;
@@ -23,9 +22,6 @@ public final class RollbackDetector {
   /** A store that has lost only so many epochs, and no write, may catch up by fencing again. */
   private static final int MOST_EPOCHS_REFENCED = 64;
 
-  private static final int ASK_AGAIN_MS = 300;
-  private static final int MARK_EVERY_MS = 1000;
-
   private final Shard shard;
   private final Cluster cluster;
   private final CommitMarkGossip exchange;
@@ -34,6 +30,7 @@ public final class RollbackDetector {
   private final CommitHistory history;
   private final LocalWitnesses local;
   private final RemoteWitnesses remote;
+  private final RemoteNotes notes;
 
   private @Nullable Runnable opening;
   private long askedAtMs;
@@ -63,6 +60,7 @@ public final class RollbackDetector {
     this.history = new CommitHistory(shard, run);
     this.local = new LocalWitnesses(shard, exchange, history, this::attendNow);
     this.remote = new RemoteWitnesses(shard, history);
+    this.notes = new RemoteNotes(shard, history, run, () -> trusted, () -> contradicted);
   }
 
   /** Takes an entry that the shard found as it opened, and returns false if it is no mark. */
@@ -392,7 +390,7 @@ public final class RollbackDetector {
           || !toSave.equals(CommitMark.NONE)) {
         unfinished = true;
         witness.nextNoteMs = allDue ? Long.MIN_VALUE : witness.nextNoteMs;
-        tell(witness, toSave);
+        notes.tell(witness, toSave, settled);
       }
     }
     return unfinished;
@@ -400,19 +398,6 @@ public final class RollbackDetector {
 
   private boolean awaits(RemoteWitness witness) {
     return !witness.answered || !vouchedFor();
-  }
-
-  private void tell(RemoteWitness witness, CommitMark toSave) {
-    boolean urgent = witness.answered && !toSave.equals(CommitMark.NONE);
-    // One that is being written to says what it holds in its own next note.
-    boolean asks = urgent || !witness.movedOn || !witness.answered || !settled;
-    if ((nowMs() >= witness.nextNoteMs || (urgent && toSave.isAfter(witness.askedToSave)))
-        && reachable(witness.region)
-        && exchange.send(witness.region, note(witness, asks ? run : 0, null, urgent))) {
-      witness.movedOn = false;
-      witness.askedToSave = urgent ? history.committed() : witness.askedToSave;
-      witness.nextNoteMs = nowMs() + (witness.answered && !urgent ? MARK_EVERY_MS : ASK_AGAIN_MS);
-    }
   }
 
   /** Takes a note, and returns the answer to it, if it wants one. */
@@ -460,22 +445,13 @@ public final class RollbackDetector {
     }
     if (note.onDisk() && note.answers() == 0 && !contradicted) {
       saveDue = true;
-      CommitMarkMessage saved = note(witness, 0, note, true);
-      shard.afterCommit(() -> tellSaved(region, saved));
+      CommitMarkMessage saved = notes.write(witness, 0, note, true);
+      shard.afterCommit(() -> notes.tellSaved(region, saved));
     }
     boolean asksBack = !witness.answered && note.answers() == 0;
-    CommitMarkMessage answer = note(witness, asksBack ? run : 0, note, false);
+    CommitMarkMessage answer = notes.write(witness, asksBack ? run : 0, note, false);
     attendNow();
     return note.question() == 0 ? null : answer;
-  }
-
-  /** A handover waits for this, and should not for this region's standby too. */
-  private void tellSaved(int region, CommitMarkMessage saved) {
-    if (shard.exit().wouldWait() && shard.exit().mayLeaveAtOnce()) {
-      exchange.send(region, saved.sentNoLaterThan(shard.exit().stampAtOnce()), true);
-    } else {
-      exchange.send(region, saved);
-    }
   }
 
   /** The last of a quorum is given time too: if the store is old, it may be the one that knows. */
@@ -533,28 +509,12 @@ public final class RollbackDetector {
     return true;
   }
 
-  private CommitMarkMessage note(
-      RemoteWitness witness, long question, @Nullable CommitMarkMessage asked, boolean onDisk) {
-    CommitMark own = witness.answered && !contradicted ? history.committed() : CommitMark.NONE;
-    boolean opens = asked != null && asked.sender().committed().equals(CommitMark.NONE);
-    return new CommitMarkMessage(
-        shard.number(),
-        new CommitStamp(shard.epoch(), own),
-        new CommitStamp(witness.epoch, witness.mark),
-        question,
-        asked == null ? 0 : asked.question(),
-        trusted,
-        onDisk,
-        0,
-        opens ? shard.lapses().owed().owedFromHere() : OwedPushes.ANY_ACTOR);
-  }
-
   private boolean heardEnough(long sinceMs) {
     return !contradicted
         && (nowMs() - sinceMs >= PATIENCE_MS
             || (local.enoughAnswered()
                 && Arrays.stream(exchange.others())
-                    .allMatch(it -> remote.in(it).answered || !reachable(it))));
+                    .allMatch(it -> remote.in(it).answered || !notes.reachable(it))));
   }
 
   private boolean witnessed() {
@@ -569,10 +529,6 @@ public final class RollbackDetector {
   private boolean newlyFounded() {
     return shard.meta().trustedColdStart() == Store.NO_COLD_START
         && cluster.storeTrust().vouchedForFounding();
-  }
-
-  private boolean reachable(int region) {
-    return shard.site().links().reachable(region, shard.number());
   }
 
   private long nowMs() {
