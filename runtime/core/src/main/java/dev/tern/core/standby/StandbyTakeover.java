@@ -94,13 +94,20 @@ public final class StandbyTakeover {
                 plan.spare(),
                 group,
                 request,
-                spare -> then.accept(standby, ifCurrent(spare.header())));
+                spare -> {
+                  // A plan counts on a spare only once each of its groups has taken that role.
+                  if (spare.header().role() == Role.SPARE) {
+                    then.accept(standby, ifCurrent(spare.header()));
+                  } else {
+                    fail("the spare has lost what it kept of store group " + group, true);
+                  }
+                });
           }
         });
   }
 
   private StandbyHeader ifCurrent(StandbyHeader spare) {
-    return spare.role() == Role.SPARE && spare.term() == plan.term() ? spare : StandbyHeader.EMPTY;
+    return spare.term() == plan.term() ? spare : StandbyHeader.EMPTY;
   }
 
   private void addTail(int group, StandbyHeader standby, long spareEnd, Runnable next) {

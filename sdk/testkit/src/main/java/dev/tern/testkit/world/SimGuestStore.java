@@ -30,6 +30,14 @@ public final class SimGuestStore {
     return () -> each.forEach(Runnable::run);
   }
 
+  /** Leaves it as one that was founded anew on empty disks. */
+  public void loseDisks() {
+    for (GroupRows group : groups) {
+      group.clear();
+      group.put(StandbyHeader.EMPTY);
+    }
+  }
+
   int groups() {
     return groups.size();
   }

@@ -388,6 +388,24 @@ class SitesTest {
     assertRefused(() -> promote(spare(), "home"), "has lost part of its copy");
   }
 
+  @Test
+  void norForASpareThatHasLostItsDisks() {
+    found(4);
+    SimLinks.Cut late = StandbyCluster.cutOff(standby().name());
+    buy();
+    links.add(late);
+    world.runForMs(1500);
+    buy();
+    home.nodes().forEach(SimNode::losePower);
+    links.add(StandbyCluster.cutOff("home"));
+    links.remove(late);
+    world.runForMs(1000);
+    Objects.requireNonNull(sites.standbys.guestStore(home.entry().orElseThrow(), id(spare())))
+        .loseDisks();
+
+    assertRefused(() -> promote(spare(), "home"), "the spare has lost");
+  }
+
   private Runnable copyStandby() {
     return Objects.requireNonNull(
             sites.standbys.guestStore(home.entry().orElseThrow(), id(standby())))
