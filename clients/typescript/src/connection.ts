@@ -89,11 +89,16 @@ function own(frame: Frame): string {
   return withFields(encode(frame), { id: OWN_ID });
 }
 
+const STRING_OR_NUMBER = /"(?:[^"\\]|\\.)*"|-?\d[\d.eE+-]*/g;
+
 /** Whom a token names. Whether it is genuine is for the nodes to say. */
 function subjectOf(token: string | undefined): unknown {
   try {
     const claims = atob(token!.split(".")[1]!.replace(/-/g, "+").replace(/_/g, "/"));
-    return JSON.parse(new TextDecoder().decode(Uint8Array.from(claims, (it) => it.charCodeAt(0)))).sub;
+    const text = new TextDecoder().decode(Uint8Array.from(claims, (it) => it.charCodeAt(0)));
+    // Numbers are read as their text, as a node reads them.
+    const { iss, sub } = JSON.parse(text.replace(STRING_OR_NUMBER, (it) => (it.startsWith('"') ? it : `"${it}"`)));
+    return JSON.stringify([iss, sub]);
   } catch {
     return undefined;
   }
@@ -120,6 +125,9 @@ export class Connection {
   private turn = 0;
   private failures = 0;
   private patience = 1;
+  /** What a message has lately been seen to need. Any more is a guess, which a ping puts to the test. */
+  private neededPatience = 1;
+  private askedAtMs = 0;
   private patientUntilMs = 0;
   private heardAtMs = 0;
   /** The region's time as it was last told. The device's own may be anything. */
@@ -200,6 +208,7 @@ export class Connection {
       return this.deny("the token names another subject, or none; use a client for each subject");
     }
     this.subject = subject;
+    this.askedAtMs = performance.now();
     this.unanswered.push(new Asking());
     socket.send(own({ op: "hello", token, heartbeat: HEARTBEAT_ID, finalDoubts: true }));
   }
@@ -221,7 +230,11 @@ export class Connection {
     if (this.current) {
       this.failures = 0;
       if (reply.id === RENEWAL_ID) this.renewInTime(reply);
-      else if (reply.id !== OWN_ID) this.events.received(reply);
+      else if (reply.id === OWN_ID) this.patience = this.neededPatience;
+      else {
+        this.testPatience();
+        this.events.received(reply);
+      }
     } else if (reply.region && this.region && reply.region !== this.region) {
       // Another region knows nothing of this one's receipts, and its view lacks their updates.
       const more = this.turn % this.options.nodes.length !== 0;
@@ -267,7 +280,13 @@ export class Connection {
     if (this.time && asked && (asked.agoMs() > TIME_EVERY_MS || asked.leaptSince())) this.ping();
   }
 
+  /** The answer comes behind all that was asked for again, so no large message can still be due. */
+  private testPatience(): void {
+    if (this.patience > this.neededPatience && this.heardAtMs - this.askedAtMs > this.silenceMs()) this.ping();
+  }
+
   private ping(): void {
+    this.askedAtMs = performance.now();
     if (this.current) this.unanswered.push(new Asking());
     this.send(own({ op: "ping" }));
   }
@@ -276,8 +295,9 @@ export class Connection {
     const nowMs = performance.now();
     if (this.current && nowMs - this.heardAtMs > 2 * this.silenceMs()) {
       this.patientUntilMs = nowMs + PATIENT_FOR_MS;
+      this.neededPatience = this.patience;
     } else if (nowMs > this.patientUntilMs) {
-      this.patience = 1;
+      this.patience = this.neededPatience = 1;
     }
     this.heardAtMs = nowMs;
     this.expectLife();

@@ -70,7 +70,7 @@ final class RemoteNotes {
         trusted.getAsBoolean(),
         onDisk,
         0,
-        opens ? shard.lapses().owed().owedFromHere() : OwedPushes.ANY_ACTOR);
+        opens ? shard.lapses().owed().owedFromHere(witness.region) : OwedPushes.ANY_ACTOR);
   }
 
   boolean reachable(int region) {
