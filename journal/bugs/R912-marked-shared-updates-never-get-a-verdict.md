@@ -1,6 +1,6 @@
 # R912. After `tern standby off`, a pending update of a marked multi-instance class was applied but never got its verdict
 
-**Partly fixed.**
+**Fixed.**
 
 **Found by** A test of standbys from outside.
 
@@ -11,7 +11,7 @@
 **Fix** Where no standby is to come, the order is told at once. That is so once they are turned off, and in a region that all others have left. Such an update is then as safe as those that were confirmed before it.
 Only new calls are refused. To reject the pending ones instead would not do, since some are already ordered.
 
-**Remains** In a cluster that mixes stores, a region on PostgreSQL never has a standby. A marked update whose sequencer is there gets no verdict while standbys are on.
-To confirm it would break its mark, so the sequencer should reject it, which was not built.
+In a cluster that mixes stores, a region on PostgreSQL never has a standby. A marked update whose sequencer is there got no verdict while standbys were on.
+To confirm it would break its mark, so the sequencer now rejects it.
 
-**Test** `MarkedClassTest#soDoesOneWhoseSequencerIsInADatabase` is expected to fail. The fix has `MarkedClassTest#anUpdateThatWasAcceptedBeforeStandbysWereTurnedOffGetsItsVerdict`.
+**Test** `MarkedClassTest#soDoesOneWhoseSequencerIsInADatabase` and `MarkedClassTest#anUpdateThatWasAcceptedBeforeStandbysWereTurnedOffGetsItsVerdict`.

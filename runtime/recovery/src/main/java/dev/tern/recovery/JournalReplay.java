@@ -17,6 +17,9 @@ import java.util.concurrent.CompletableFuture;
 final class JournalReplay {
   private static final int PARCEL_BYTES = 256 << 10;
 
+  /** So that the verdicts on one parcel fit in its sequencer, with reasons of any length. */
+  private static final int PARCEL_UPDATES = 2000;
+
   /** Each lasts for seconds, so this outlasts a failover of the store. */
   private static final int MOST_FRUITLESS_ASKS = 8;
 
@@ -64,7 +67,12 @@ final class JournalReplay {
 
   private List<UpdateBatch> parcelFrom(int first) {
     int end = first;
-    for (int bytes = 0; end < copy.journal().size() && bytes < PARCEL_BYTES; end++) {
+    long beyond = copy.journal().get(first).first() + PARCEL_UPDATES;
+    for (int bytes = 0;
+        end < copy.journal().size()
+            && bytes < PARCEL_BYTES
+            && copy.journal().get(end).first() < beyond;
+        end++) {
       bytes += copy.journal().get(end).bytes().length;
     }
     return copy.journal().subList(first, end);

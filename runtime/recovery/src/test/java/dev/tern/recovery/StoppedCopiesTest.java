@@ -12,6 +12,7 @@ import dev.tern.core.NumberedKey;
 import dev.tern.core.shard.HostThresholds;
 import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.store.StoppedStore;
+import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.probe.MultiProbeRef;
 import dev.tern.testkit.probe.MultiProbeType;
 import dev.tern.testkit.world.SimStore;
@@ -19,6 +20,8 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -152,15 +155,55 @@ final class StoppedCopiesTest {
     assertAllAreApplied(3000);
   }
 
-  /** The actor has no sequencer, so nothing is ordered. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soIsOneWhoseVerdictsAloneFillTheRoom(boolean interrupted) {
+    long last = LONG_TAG + 9999;
+    BackupFolder backup =
+        backUpAJournalOf(
+            50,
+            200,
+            it -> it == last ? append(it) : MultiProbeRef.Requests.declineAtLength("lobby"));
+
+    var restore = next.beginRestore("east", backup);
+    if (interrupted) {
+      SimStore fresh = next.region("east").store();
+      byte[] outbox = StoreKeys.outbox(StoreKeys.Role.HOME, LOBBY);
+      int[] most = {0};
+      BooleanSupplier roomWasMade =
+          () -> {
+            int pages = fresh.keys(LOBBY.shard(), outbox).size();
+            most[0] = Math.max(most[0], pages);
+            return pages < most[0] - 5;
+          };
+      assertThat(next.world.runUntil(roomWasMade, 120_000)).isTrue();
+      next.region("east").nodes().forEach(SimNode::crash);
+      next.region("east").nodes().forEach(SimNode::start);
+    }
+    next.await(restore);
+    next.world.runForMs(3000);
+
+    assertThat(log()).containsExactly(last);
+    Answer first = inquire(receipts.getFirst());
+    assertThat(first instanceof Answer.Rejected it && it.lost()).as("%s", first).isFalse();
+    assertThat(inquire(receipts.getLast()))
+        .isInstanceOf(interrupted ? Answer.Invalid.class : Answer.Confirmed.class);
+  }
+
   private BackupFolder backUpAJournalOf(int batches, int updatesEach) {
+    return backUpAJournalOf(batches, updatesEach, StoppedCopiesTest::append);
+  }
+
+  /** The actor has no sequencer, so nothing is ordered. */
+  private BackupFolder backUpAJournalOf(
+      int batches, int updatesEach, LongFunction<Request> update) {
     old.claimsVanish = true;
     old.world.runForMs(10_000);
     for (long first = 0; first < (long) batches * updatesEach; first += updatesEach) {
       submit(
           false,
           LongStream.range(first, first + updatesEach)
-              .mapToObj(it -> append(LONG_TAG + it))
+              .mapToObj(it -> update.apply(LONG_TAG + it))
               .toArray(Request[]::new));
       old.world.runForMs(first == 0 ? 5000 : 200);
     }

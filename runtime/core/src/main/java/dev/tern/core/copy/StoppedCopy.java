@@ -67,6 +67,10 @@ public record StoppedCopy(
     verdicts.stream()
         .filter(it -> it.last() > saved.position())
         .forEach(it -> StoredResults.whole(it, results).forEach(keep));
+    if (!verdicts.isEmpty() && verdicts.getFirst().first() > journal.getFirst().first()) {
+      // An earlier attempt had the first dropped, for room. Accounts would call those updates lost.
+      return memories;
+    }
     saved.accounts().shedResults();
     InheritedReceipts.accounts(actor, region, saved).ifPresent(memories::add);
     archive.forEach(page -> InheritedReceipts.archived(region, page).ifPresent(memories::add));

@@ -48,6 +48,7 @@ final class BatchExecution implements OffloadedOrdering.Outcome {
   private boolean metUnknownMethod;
   private boolean lackedRoom;
   private boolean sheddingResults;
+  private @Nullable Answer verdictOnAll;
   private int index = -1;
 
   BatchExecution(
@@ -68,6 +69,11 @@ final class BatchExecution implements OffloadedOrdering.Outcome {
   /** Leaves large results out of the page. The verdicts that are kept by key still have them. */
   void shedResults() {
     sheddingResults = true;
+  }
+
+  /** Unless this is null, it is the verdict on each new update, and none is run. */
+  void setVerdictOnAll(@Nullable Answer verdict) {
+    verdictOnAll = verdict;
   }
 
   /** If the state is spoiled by a stop, the page is worthless. */
@@ -183,6 +189,9 @@ final class BatchExecution implements OffloadedOrdering.Outcome {
   }
 
   private Answer apply(LiveState live, RecordedUpdate update) {
+    if (verdictOnAll != null) {
+      return verdictOnAll;
+    }
     if (!stopped.isEmpty() && stopped.get(latestPosition()) instanceof Answer verdict) {
       return verdict;
     }

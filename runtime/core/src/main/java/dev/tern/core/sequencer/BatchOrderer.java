@@ -315,6 +315,7 @@ final class BatchOrderer {
     boolean checkingSize = batchesToCheck > 0 || suspects.careful();
     KeyVerdicts.Judge judge = sharedKeys.judgeOf(turn.batch(), decidedKeys);
     BatchExecution next = new BatchExecution(from, turn.batch(), judge, suspects, checkingSize);
+    next.setVerdictOnAll(shard.site().standby().verdictOnAllOf(activation.id()));
     if (from.owedBytes() > MAX_RESULT_BYTES_WHEN_LOST
         && shard.site().cluster().topology().lost(from.region)) {
       next.shedResults();

@@ -155,7 +155,11 @@ final class CopyProgress {
 
   /** Whether it must get no more verdicts until some are saved, or taken. */
   boolean isOverdrawn() {
-    return saveIsDue() || heldBytes() > MAX_HELD_BYTES || owedBytes() > MAX_OWED_BYTES;
+    return saveIsDue() || isFull();
+  }
+
+  boolean isFull() {
+    return heldBytes() > MAX_HELD_BYTES || owedBytes() > MAX_OWED_BYTES;
   }
 
   /** Gives the copy its full time to answer. */

@@ -146,6 +146,14 @@ public final class Sequencer {
     if (before > follower.received && follower.received == follower.position) {
       feed.skipTo(follower, before);
     }
+    if (follower.isFull()) {
+      // The restore has read the verdicts before these. They are kept for a repeat only while there
+      // is room.
+      feed.cached(
+          follower,
+          new Cached(
+              activation.id(), follower.subscription, CopyProgress.UNKNOWN, before, false, false));
+    }
     batches.forEach(batch -> room.admit(follower, batch));
     orderer.scheduleSlice();
   }

@@ -28,7 +28,13 @@ public final class HostStandby {
           Answer.Cause.REGION_UNREACHABLE,
           "this call is marked @Survives(REGION), and its region's standby is out of reach or not yet filled; try again");
 
+  private static final Answer NEVER_A_STANDBY =
+      new Answer.Rejected(
+          "this class is marked @Survives(REGION), and the actor's region is on PostgreSQL, which has no standby; create it in another",
+          false);
+
   private final Cluster cluster;
+  private final Store store;
   private final StandbyGate gate;
   private final RegionLease lease;
   private final IntSet markedShared = new IntArraySet();
@@ -37,6 +43,7 @@ public final class HostStandby {
   public HostStandby(
       Loop loop, Store store, Directory directory, Cluster cluster, Catalog catalog) {
     this.cluster = cluster;
+    this.store = store;
     this.gate = new StandbyGate(loop, store, cluster);
     this.lease = new RegionLease(loop, store, gate);
     cluster.onChange(lease::wake);
@@ -65,7 +72,15 @@ public final class HostStandby {
 
   /** Whether it is a multi-instance actor whose order no copy may be told before it survives. */
   public boolean orderMustSurvive(ActorId actor) {
-    return !markedShared.isEmpty() && markedShared.contains(actor.type()) && !goesWithout();
+    return !markedShared.isEmpty()
+        && markedShared.contains(actor.type())
+        && store.shipping() != null
+        && !goesWithout();
+  }
+
+  /** The verdict on each update of such an actor, if this region can never have a standby. */
+  public @Nullable Answer verdictOnAllOf(ActorId actor) {
+    return markedShared.contains(actor.type()) && store.shipping() == null ? NEVER_A_STANDBY : null;
   }
 
   /** Whether no standby is to come. Updates that were accepted earlier then wait for none. */

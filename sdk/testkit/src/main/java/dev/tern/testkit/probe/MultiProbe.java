@@ -4,6 +4,7 @@ import dev.tern.api.Actor;
 import dev.tern.api.Context;
 import dev.tern.api.Instances;
 import dev.tern.api.Query;
+import dev.tern.api.Rejected;
 import dev.tern.api.Update;
 
 /** A multi-instance log of tags. */
@@ -25,6 +26,12 @@ public class MultiProbe {
   @Update
   public Sight appendAndThrow(Context context, long tag) {
     return ledger.appendAndThrow(context, tag);
+  }
+
+  /** Its verdict takes some 3 KB. */
+  @Update
+  public void declineAtLength(Context context) {
+    throw new Rejected(new String(context.random().ints(1000, 0x4e00, 0x9fff).toArray(), 0, 1000));
   }
 
   @Update

@@ -214,6 +214,11 @@ class ExportIT {
     assertThat(cluster.filesWith("a secret of")).isNotEmpty();
     assertFails("erase SingleLog/erased Player/typo", 1, "Nothing was erased");
 
+    assertFails("erase SingleLog/erased --wait 0 --backups " + backups, 3, "not yet erased");
+    assertThat(backups.resolve("before"))
+        .isDirectoryContaining(
+            "glob:**/erased-*%d*"
+                .formatted(ActorId.of(SingleLogType.INSTANCE.id(), "erased").shard()));
     assertThat(
             cluster.run("erase SingleLog/erased MultiLog/erased --wait 600 --backups " + backups))
         .contains("before still holds MultiLog/erased");

@@ -32,7 +32,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No way to an actor of a marked class tells of what a promotion could still take back. */
 class MarkedClassTest {
@@ -180,7 +179,6 @@ class MarkedClassTest {
   }
 
   @Test
-  @ExpectedToFail("R912")
   void soDoesOneWhoseSequencerIsInADatabase() {
     SimRegion inDatabase = start("database");
     inDatabase.store().makeDatabase();
@@ -191,7 +189,7 @@ class MarkedClassTest {
     caller.call(LandRegistryRef.Requests.note(inDatabase.mintedKey("land"), 7), answers::add);
     world.runForMs(20_000);
 
-    assertThat(answers.getLast()).isNotInstanceOf(Answer.Tentative.class);
+    assertThat(answers.getLast()).isInstanceOf(Answer.Rejected.class);
   }
 
   private SimRegion start(String name) {
