@@ -8,6 +8,7 @@
 
 **Takes** outside: two bad disks. **Evidence** real (first half), reading.
 
-**Left to try** None known.
+**No fix is possible** An update is confirmed once two disks have it, or one crash would stop the group. If both are lost, it is on none.
+The third disk is the same whether or not they confirmed anything after it, so the group cannot go on by itself. The unnoticed case is [S7](S7-old-disk-beside-a-bad-one.md)'s, which has the proof and the marked cases.
 
 **Test** `EmptyDisksIT#whatOnlyTheDisksThatAreLeftHoldIsBackedUpAndRestored`.

@@ -1,17 +1,19 @@
 # M3. After a long partition, one save deleted too many batches, and the shard failed in every epoch
 
+**Partly fixed.**
+
 **Showed** 100,000 updates of an actor with a key of 1,000 bytes, each a batch of its own, and a store that stalled as they drained. The shard failed 21 times, through a restart of all nodes.
 
 **Cause** A copy deletes the batches of all the verdicts that it takes in one commit. The sequencer bounds the verdicts that a region has yet to take by their weight, which left out those deletions.
 
 **Fix** Each batch weighs on its page of verdicts as much as a key. That also bounds the pages that a stint writes, and that the sequencer deletes for one acknowledgement.
-Several acknowledgements could still meet in one commit, so one that finds the batch full is dropped, and comes again.
+Several acknowledgements could still meet in one commit, so one that finds the batch full is dropped, and comes again. The deletions for a region that is gone wait for the next batch likewise.
 
-**Test** `OversizedTrimTest`, the case that first showed it. It failed before, and passes now. `LateAcknowledgementTest` shows the dropped acknowledgement.
+**Test** `OversizedTrimTest`, the case that first showed it. It failed before, and passes now. `LateAcknowledgementTest` shows the dropped acknowledgement. In `LostRegionsVerdictsTest` 40 backlogs of a lost region overflowed one commit.
 
 **Cost** A backlog of many small batches drains in more, smaller pushes. Pages that an earlier build has stored keep their old weights, so a shard that is failing in this way already is not healed.
 
-**Attacked** By reading only. One save or acknowledgement is bounded by 24 MiB, on top of a batch of 12, where 58 fit. The deletions for a region that is gone, and after a handover, do not look whether the batch is full,
-but it would take three such backlogs of one shard in one commit. No case was written for that.
+**Left** By reading, the deletions at the end of a handover do not look whether the batch is full. It would take three backlogs of 24 MiB whose handovers end in one commit of one shard.
+No case shows that, or the pages of an earlier build.
 
 **Found by** The reviewers of `675720e5`.

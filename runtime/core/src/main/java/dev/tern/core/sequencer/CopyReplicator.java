@@ -127,7 +127,7 @@ public final class CopyReplicator {
         headerChanged |= follower.following;
         follower.following = false;
         // A restore reads the verdicts in the region's stead, and may have to begin again.
-        if (!topology.is(follower.region, Topology.Standing.RECOVERING)) {
+        if (!topology.is(follower.region, Topology.Standing.RECOVERING) && !shard.batchFull()) {
           take(follower, follower.position);
         }
       } else if (follower.window.isShut(nowMs)) {
@@ -469,6 +469,9 @@ public final class CopyReplicator {
   private void take(CopyProgress follower, long position) {
     while (!follower.untaken.isEmpty() && follower.untaken.element().last() <= position) {
       shard.deleteLater(key(follower.takeFirst()));
+    }
+    if (shard.batchFull()) {
+      shard.afterCommit(() -> {}); // Calls are refused until it has left.
     }
   }
 
