@@ -11,6 +11,6 @@
 **Fix** A copy holds its calls, in order, through a pause of up to 20 ms (`HeldCalls`). A longer one follows only repeated stops of the actor's loading or saving, when no call could run, and still refuses.
 
 **Left** While a method is under a wide ban, its calls are refused in the same words for 100 ms after each stop (`Quarantine`). To hold those too was rejected: a copy serves its calls in order, so each rogue call in the queue would keep all the actor's other calls waiting for that long.
-`./tern promises runaway` may show it, and has not been run since the fix.
+`./tern promises runaway` may show it, though its one run since the fix did not.
 
 **Test** `ExceptionsAtCopiesTest#theCallsBehindOneThatIsStoppedAreServed`.
