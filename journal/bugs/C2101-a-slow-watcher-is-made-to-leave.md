@@ -14,4 +14,4 @@ Dating a pong by its arrival was rejected: the backlog can outlast a lease. So w
 
 **Cost** 3 bytes out and 7 back for each such ping.
 
-**Test** `SocketPulseTest#aClientThatFallsEverFurtherBehindShowsLifeUntilItStopsReading` and `SocketThrottleTest`.
+**Test** `SocketPulseTest#aClientThatFallsEverFurtherBehindShowsLifeUntilItStopsReading` and `SocketThrottleTest`. `SocketPulseTest#soDoesOneThatReadsOneValueABeat` is expected to fail.

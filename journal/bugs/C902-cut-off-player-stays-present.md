@@ -18,4 +18,6 @@
 
 **Cost** A present socket's lease is written every 4 s, where it was 5. In wire format 7, `Await` has an `Audience`, and a report has the silence.
 
+**Left** A client that answers no ping sends the same whether it lives or not, so ending its presence would end that of live ones too. `SocketPulseTest#aClientThatHasNeverAnsweredAPingDoesNotStayPresentForGood` is expected to fail.
+
 **Test** `SocketPulseTest`, and `PresenceTest#aGatewaysClientLeavesTwelveSecondsAfterItsLastSignOfLifeAndJoinsWithTheNext`.

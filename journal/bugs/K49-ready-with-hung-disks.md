@@ -1,5 +1,7 @@
 # K49. `/readyz` passed a node whose store's disks all hung
 
+**Partly fixed.** One probe fails as an overload begins: `StoreProbeTest#noProbeFailsAsAnOverloadBegins` is expected to fail.
+
 **Showed** Every disk of an idle region had hung for 10 s. `/readyz` answered 200, and the next update was not confirmed.
 
 **Cause** [The check of the store](../readiness.md) wrote nothing, and so needed no disk.

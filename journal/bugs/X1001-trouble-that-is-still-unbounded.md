@@ -17,5 +17,6 @@ A `jwks_uri` that dripped its body was never asked again.
 - A fetch has 6 s in all.
 
 **Cost** Beyond an eighth of a loop's memory, letters and trades wait for their turn after a cut has healed, and each turn may be a load.
+A real node of 256 MiB took 2,000 senders of 200 KB in a cut, and afterwards delivered for 35 of them a second.
 
 **Test** `WaitingBudgetTest`, `DamagedHeaderTest` and `LoginKeysTest#aFetchWhoseAnswerDripsIsGivenUpAndMadeAgain`.

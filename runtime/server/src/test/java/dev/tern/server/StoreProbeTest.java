@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A store that is slow is not one that hangs. */
 final class StoreProbeTest {
@@ -43,6 +44,14 @@ final class StoreProbeTest {
     commitMs = NEVER_MS;
 
     assertThat(isReadyAfterMs(1000)).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail("K49")
+  void noProbeFailsAsAnOverloadBegins() {
+    commitMs = 1800;
+
+    assertThat(isReadyAfterMs(0)).isTrue();
   }
 
   private boolean isReadyAfterMs(long ms) {

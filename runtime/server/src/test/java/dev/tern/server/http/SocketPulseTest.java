@@ -12,6 +12,7 @@ import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a socket's watch of presence is told of its client's life. */
 final class SocketPulseTest {
@@ -90,6 +91,22 @@ final class SocketPulseTest {
     push(80, bytes);
     loop.runTimer(3);
     assertThat(signsMs).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("C2101")
+  void soDoesOneThatReadsOneValueABeat() {
+    aClientThatFallsEverFurtherBehindShowsLifeUntilItStopsReading(4000, 1, 0);
+  }
+
+  @Test
+  @ExpectedToFail("C902")
+  void aClientThatHasNeverAnsweredAPingDoesNotStayPresentForGood() {
+    watch();
+
+    loop.runTimer(1000);
+
+    assertThat(channel.isOpen() && signsMs.isEmpty()).isFalse();
   }
 
   @Test
