@@ -36,6 +36,7 @@ final class DeadlockBreaker {
     loop.execute(() -> client = Thread.currentThread());
   }
 
+  @SuppressWarnings("UndefinedEquals") // A future is known by its identity.
   void add(CompletableFuture<?> call) {
     open.add(call);
     var _ = call.handle((_, _) -> open.remove(call));

@@ -56,7 +56,7 @@ class SlowShippingTest {
   @Test
   void afterAFailoverCallsAbroadDoNotWaitForThem() {
     for (int step = 0; step < 60; step++) {
-      delayShipping(home, 40 * step);
+      delayShipping(home, 40L * step);
       call(home, CoinJarRef.Requests.note(home.mintedKey("jar"), step));
       call(abroad, CoinJarRef.Requests.note(abroad.mintedKey(step), step));
       world.runForMs(100);
