@@ -20,12 +20,12 @@ Such failures are told once nothing else is under way. `ToldFailures` then reads
 ## Counts and refunds
 
 `whenComplete((_, _) -> stats.count())` must not end a task, and `whenComplete((_, e) -> { if (e != null) self.refund(); })` must. Both make an update and let the failure go on, so no length of waiting suits both.
-`CallOrigin` reads from the stack which callback makes a call, and from its class whether it has by then read its parameters, or a future or flag that it captured. `TaskDeeds` knows what the task has changed.
+`CallOrigin` reads from the stack which callback makes a call, and from its class whether it reads its parameters. `TaskDeeds` knows what the task has changed.
 
 | the call comes from | it is |
 | --- | --- |
-| a `whenComplete` that has read none of those | a count: a success leads to it too |
-| one that has, and calls an actor that the task has not updated | a count: it can undo nothing. A trade, a task or an update that can send letters may reach any actor, and blocking work may undo earlier work. |
+| a `whenComplete` that reads neither parameter | a count: a success leads to it too |
+| one that reads them, and calls an actor that the task has not updated | a count: it can undo nothing. A trade, a task or an update that can send letters may reach any actor, and blocking work may undo earlier work. |
 | any other callback | a refund |
 
 To take a refund for a count leaves a task listed as stuck. To take a count for a refund ends it half done, so even a refund waits out a blip.

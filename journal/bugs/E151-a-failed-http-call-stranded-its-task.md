@@ -1,7 +1,6 @@
 # E151. A task that caught a failure of an HTTP client stayed half done
 
-**Partly fixed.** An exception with more than plain values reaches the task as `WorkFailed`. A handler still misses it by `Class.isInstance`, by a `catch`, or in code that is not woven, as in the test kit.
-`BlockingReplayTest#orOneThatHoldsMoreThanPlainValues` is expected to fail.
+**Partly fixed.** An exception with more than plain values still reaches the task as `WorkFailed`, so `instanceof` misses it. `BlockingReplayTest#orOneThatHoldsMoreThanPlainValues` is expected to fail.
 Every run must be told the same, and no log can hold a socket or a response. A copy without those fields would fail in the handler that reads them.
 To copy more kinds of field would in turn make a handler that tests `WorkFailed.type()`, as the manual advises, skip its refund.
 
@@ -15,8 +14,7 @@ To copy more kinds of field would in turn make a handler that tests `WorkFailed.
 
 **Second fix** A cause that a library's client made on its own thread still had the work done again. Now every failure is logged, and the first run too is told only what the log holds. See [unfinished-tasks.md](../unfinished-tasks.md).
 
-**Third fix** In woven code, `instanceof` answers for the original's class. Code that then needs the object, by a cast, a pattern or a switch, throws. So the task stays unfinished and is listed, where it used to skip its refund.
-A class that names `WorkFailed` is left as it was. Each other `instanceof` of the game costs one more test of a class. `StandInWeaverTest` failed before.
+**A failed attempt** Woven tests of a type were made to answer for the original. That [kept other handlers from their refunds](E3102-a-woven-test-of-a-type-threw.md), and was undone.
 
 **Test** `BlockingReplayTest#andOneWhoseCauseAThreadOfALibraryMade` failed before the second fix. `#aRetryIsToldWhatACalmRunIsThoughTheWorkWouldNowSucceed` covers constants, and exceptions that no log can hold.
 

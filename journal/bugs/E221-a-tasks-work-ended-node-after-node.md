@@ -1,6 +1,6 @@
 # E221. One task's blocking work ended one node after another
 
-**Partly fixed.** Work can still end nodes if it fills the heap unseen: on threads of its own, or slowly and between waits in code that is not woven. One that leaks a little each time is [E24](E24-a-static-leak-names-nobody.md).
+**Partly fixed.** Work can still end nodes if it fills the heap unseen: on threads of its own, or between short waits, which the samples miss. `./tern bugs E221` is expected to fail. One that leaks a little each time is [E24](E24-a-static-leak-names-nobody.md).
 
 **Showed** On real processes, a task made an update, and then its blocking work filled the heap and caught each error. One call, never retried, ended two nodes of three within 3 s, and the region stopped.
 
@@ -13,6 +13,8 @@ A caller's retry does not wait, so it still ended a second node. To hold retries
 
 **Second fix** Blocking work has [the budget of any run](../heap.md). The JVM counts no allocation for a virtual thread, so `CarrierAllocation` samples that of its carrier, at each tick and at woven checks.
 Greedy work is stopped at every later check, or by force, and fails like any other. A node that ends all the same first has that method of that actor quarantined.
+
+**A failed attempt** Once the reserve was spent, any work that caught the error, or that looped and had seen the heap fill, was stopped too. With arrays of 1 MiB between waits, a node still ended in three runs of five, and honest work could be hit. It was left out.
 
 **Test** `HeapIT#greedyBlockingWorkFailsAndCostsNoNode` lost its nodes without the second fix, and `UnattendedTaskTest#oneWhoseWorkEndsItsNodeLeavesTimeForARestartAndIsSoonListed` fails without the first.
 

@@ -1,7 +1,7 @@
 # E908. A failure that a task did not catch ended it half done
 
 **Partly fixed.** A count is still taken for [a refund](E1102-a-refund-was-never-sent.md) where the two have the same code: in a `handle` or an `exceptionally` that throws the failure on (E1103),
-or in a `whenComplete` that reads the failure and then calls what the task may have changed: an actor, or by blocking work the world outside. No rule can tell those apart, since only the update's meaning differs.
+or in a `whenComplete` that reads the failure and calls what the task may have changed: an actor, or by blocking work the world outside. No rule can tell those apart, since only the update's meaning differs.
 
 **Found by** a test of a studio's game from outside.
 

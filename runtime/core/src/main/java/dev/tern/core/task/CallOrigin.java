@@ -4,24 +4,18 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.lang.StackWalker.StackFrame;
 import java.lang.classfile.ClassFile;
-import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeModel;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.TypeKind;
-import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LoadInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.reflect.AccessFlag;
-import java.util.HashSet;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * The kind of callback from which a task's code makes a call. It is read from the stack and from
@@ -30,38 +24,27 @@ import java.util.stream.Stream;
 enum CallOrigin {
   /** Anything but a {@code whenComplete}. After a failure, only a handler leads there. */
   STAGE,
-  /** A {@code whenComplete} that has looked at how its future ended. */
+  /** A {@code whenComplete} that reads the result or the failure that it is given. */
   OBSERVER,
-  /** A {@code whenComplete} that has not, and so does the same after a success. */
+  /** A {@code whenComplete} that reads neither, and so does the same after a success. */
   FINALLY;
-
-  /** Through one of these a callback can tell a failure, though it reads no parameter. */
-  private static final Set<String> FLAGS =
-      Stream.of(
-              CompletableFuture.class, AtomicBoolean.class, AtomicReference.class, boolean[].class)
-          .map(Class::descriptorString)
-          .collect(Collectors.toUnmodifiableSet());
 
   private static final StackWalker STACK =
       StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
-
-  /** Stands for the calls of a method that never looks. A method reference has no frame to name. */
-  private static final String ALL_CALLS = "*";
 
   /** These run what is chained to a future that has succeeded, as a part of whatever chains it. */
   private static final Set<String> AT_ONCE =
       Set.of("uniComposeStage", "uniApplyNow", "uniAcceptNow", "uniRunNow");
 
-  /** By a method's name and descriptor, those of the methods that it calls only before it looks. */
-  private static final ClassValue<Map<String, Set<String>>> HEEDLESS_CALLS =
+  /** The name and descriptor of each method that reads neither of its last two parameters. */
+  private static final ClassValue<Set<String>> HEEDLESS_METHODS =
       new ClassValue<>() {
         @Override
-        protected Map<String, Set<String>> computeValue(Class<?> type) {
+        protected Set<String> computeValue(Class<?> type) {
           return methodsOf(type).stream()
-              .collect(
-                  Collectors.toUnmodifiableMap(
-                      it -> it.methodName().stringValue() + it.methodType().stringValue(),
-                      CallOrigin::heedlessCalls));
+              .filter(CallOrigin::ignoresLastTwoParameters)
+              .map(it -> it.methodName().stringValue() + it.methodType().stringValue())
+              .collect(Collectors.toUnmodifiableSet());
         }
       };
 
@@ -71,17 +54,13 @@ enum CallOrigin {
 
   private static CallOrigin innermost(Iterator<StackFrame> frames) {
     StackFrame callback = frames.next();
-    StackFrame callee = callback;
     while (frames.hasNext()) {
       StackFrame caller = frames.next();
       if (isOfFuture(caller)
           && !isOfFuture(callback)
           && !AT_ONCE.contains(caller.getMethodName())) {
-        return caller.getMethodName().startsWith("uniWhenComplete")
-            ? ofAction(callback, callee)
-            : STAGE;
+        return caller.getMethodName().startsWith("uniWhenComplete") ? ofAction(callback) : STAGE;
       }
-      callee = callback;
       callback = caller;
     }
     return STAGE;
@@ -91,16 +70,9 @@ enum CallOrigin {
     return frame.getDeclaringClass().getNestHost() == CompletableFuture.class;
   }
 
-  private static CallOrigin ofAction(StackFrame action, StackFrame callee) {
-    Set<String> heedless =
-        HEEDLESS_CALLS.get(action.getDeclaringClass()).getOrDefault(signature(action), Set.of());
-    return heedless.contains(ALL_CALLS) || heedless.contains(signature(callee))
-        ? FINALLY
-        : OBSERVER;
-  }
-
-  private static String signature(StackFrame frame) {
-    return frame.getMethodName() + frame.getDescriptor();
+  private static CallOrigin ofAction(StackFrame action) {
+    Set<String> heedless = HEEDLESS_METHODS.get(action.getDeclaringClass());
+    return heedless.contains(action.getMethodName() + action.getDescriptor()) ? FINALLY : OBSERVER;
   }
 
   /** None if the class has no file that can be read. */
@@ -113,31 +85,17 @@ enum CallOrigin {
     }
   }
 
-  private static Set<String> heedlessCalls(MethodModel method) {
-    Set<Integer> telling = tellingSlots(method);
-    Set<String> calls = new HashSet<>();
-    boolean looked = telling.isEmpty();
-    for (CodeElement element : method.code().map(CodeModel::elementList).orElse(List.of())) {
-      looked |= element instanceof LoadInstruction load && telling.contains(load.slot());
-      if (element instanceof InvokeInstruction call) {
-        String signature = call.name().stringValue() + call.type().stringValue();
-        var _ = looked ? calls.remove(signature) : calls.add(signature);
-      }
-    }
-    return looked ? calls : Set.of(ALL_CALLS);
-  }
-
-  /** Those of the result and the failure, and of any future or flag that a lambda has captured. */
-  private static Set<Integer> tellingSlots(MethodModel method) {
+  private static boolean ignoresLastTwoParameters(MethodModel method) {
     List<ClassDesc> parameters = method.methodTypeSymbol().parameterList();
-    Set<Integer> slots = new HashSet<>();
-    int slot = method.flags().has(AccessFlag.STATIC) ? 0 : 1;
-    for (int i = 0; parameters.size() >= 2 && i < parameters.size(); i++) {
-      if (i >= parameters.size() - 2 || FLAGS.contains(parameters.get(i).descriptorString())) {
-        slots.add(slot);
-      }
-      slot += TypeKind.from(parameters.get(i)).slotSize();
+    if (parameters.size() < 2) {
+      return false;
     }
-    return slots;
+    int[] slots = parameters.stream().mapToInt(it -> TypeKind.from(it).slotSize()).toArray();
+    int end = (method.flags().has(AccessFlag.STATIC) ? 0 : 1) + Arrays.stream(slots).sum();
+    int first = end - slots[slots.length - 1] - slots[slots.length - 2];
+    return method.code().stream()
+        .flatMap(CodeModel::elementStream)
+        .noneMatch(
+            it -> it instanceof LoadInstruction load && load.slot() >= first && load.slot() < end);
   }
 }

@@ -49,6 +49,7 @@ final class BlockingRun {
   private boolean ended;
   private boolean sawTick;
   private volatile boolean greedy;
+  private volatile boolean passedCollection;
 
   /** Whether the work is to heed its next check. Such work is counted in {@link RunChecks}. */
   private boolean flagged;
@@ -136,9 +137,19 @@ final class BlockingRun {
     return any;
   }
 
+  /**
+   * Long work has its garbage promoted, so only a whole collection shows what it keeps. That stalls
+   * the node, so work that has passed one is judged again only once the reserve is spent.
+   */
   private void judgeMemory() {
-    if (!greedy && memory.exceeded(1)) {
+    if (greedy || !memory.exceeded(1) || (passedCollection && !HeapReserve.reserveSpent())) {
+      return;
+    }
+    System.gc();
+    if (memory.exceeded(1)) {
       greedy = true;
+    } else {
+      passedCollection = true;
     }
   }
 

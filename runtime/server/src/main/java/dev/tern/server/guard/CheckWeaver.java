@@ -53,8 +53,7 @@ final class CheckWeaver implements CodeTransform {
     ClassFile files = ClassFile.of(ClassFile.ClassHierarchyResolverOption.of(hierarchy));
     try {
       ClassModel type = files.parse(original);
-      byte[] marked = files.transformClass(type, WriteWeaver.of(type, calls));
-      return weaveChecks(files, StandInWeaver.weave(files, marked));
+      return weaveChecks(files, files.transformClass(type, WriteWeaver.of(type, calls)));
     } catch (IllegalArgumentException _) {
       // A method may have room for the checks alone, which matter more.
       calls.giveUp();

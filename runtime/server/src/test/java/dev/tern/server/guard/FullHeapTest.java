@@ -28,6 +28,11 @@ class FullHeapTest {
   }
 
   @Test
+  void norDoThePagesThatBlockingWorkHasDoneWith() throws IOException {
+    assertThat(outputOf(PagedWork.class, "-Xms512m", "-Xmx512m")).contains("all ran");
+  }
+
+  @Test
   void aNodeThatEndsFirstCondemnsTheRunThatWasFillingItsHeap() throws IOException {
     assertThat(outputOf(GreedyNeighbour.class, "-Xmx128m"))
         .containsSubsequence("condemned method 7 of glutton", "The node ends")
@@ -86,6 +91,31 @@ class FullHeapTest {
         thread.exit();
       }
       System.out.println("all ran");
+    }
+  }
+
+  /** Each page lives long enough to be promoted. */
+  static final class PagedWork {
+    static void main() throws Exception {
+      OutOfMemoryExit.install();
+      ClassLoader loader = PagedWork.class.getClassLoader();
+      try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+        System.out.println(
+            threads
+                .submit(() -> BlockingRun.call(PagedWork::report, null, loader, 60_000, 0))
+                .get());
+      }
+    }
+
+    private static String report() {
+      for (int page = 0; page < 60; page++) {
+        List<byte[]> rows = new ArrayList<>();
+        while (rows.size() < 80 * 8192) {
+          rows.add(new byte[108]);
+          RunChecks.pollInLoop();
+        }
+      }
+      return "all ran";
     }
   }
 

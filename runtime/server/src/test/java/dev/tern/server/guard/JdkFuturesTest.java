@@ -4,6 +4,8 @@ import static dev.tern.server.guard.WrappedMemoryErrorTest.fake;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.TaskContext;
+import dev.tern.api.WorkFailed;
+import java.io.IOException;
 import java.lang.classfile.ClassHierarchyResolver;
 import java.lang.invoke.MethodHandles;
 import java.util.List;
@@ -40,6 +42,14 @@ final class JdkFuturesTest {
     }
   }
 
+  /** So is this. */
+  public static final class Wording implements Function<Throwable, String> {
+    @Override
+    public String apply(Throwable failure) {
+      return failure instanceof IOException it ? "bank: " + it : "failed";
+    }
+  }
+
   private final CompletableFuture<String> first = new CompletableFuture<>();
 
   @Test
@@ -62,6 +72,13 @@ final class JdkFuturesTest {
     assertThat(made.get(3).exceptionNow()).hasMessage("failed");
     assertThat(made.get(4)).isNotDone();
     assertThat(joins.apply(first)).noneMatch(OfTask.class::isInstance);
+  }
+
+  @Test
+  void aWovenHandlerGoesOnPastATypeThatItsStandInLacks() throws Exception {
+    var standIn = new WorkFailed(IOException.class.getName(), "declined", null);
+
+    assertThat(woven(Wording.class).apply(standIn)).isEqualTo("failed");
   }
 
   @SuppressWarnings("unchecked") // It is a copy of that class.

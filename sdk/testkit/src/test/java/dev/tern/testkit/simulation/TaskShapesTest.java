@@ -76,7 +76,7 @@ final class TaskShapesTest {
     failEverywhere(Plan.of(OBSERVE, Plan.of(ALL_BY_JDK, WORK, Plan.of(OBSERVE, WORK))));
     failEverywhere(Plan.of(OBSERVE, Plan.of(QUERY_LEG)));
     failEverywhere(Plan.of(Form.OBSERVE_IN_CHAIN, WORK));
-    failEverywhere(Plan.of(Form.COUNT_THEN_LOOK, WORK));
+    failEverywhere(Plan.of(Form.OBSERVE_CAPTURED, WORK));
 
     assertThat(problems(false)).isEmpty();
   }
@@ -95,7 +95,7 @@ final class TaskShapesTest {
   void aRefundThatTheTaskDoesNotAwaitIsSentWithinSeconds() {
     failEverywhere(Plan.of(REFUND_UNAWAITED, WORK));
     failEverywhere(Plan.of(REFUND_AND_THROW, WORK));
-    failEverywhere(Plan.of(Form.REFUND_BY_FUTURE, WORK));
+    failEverywhere(Plan.of(Form.REFUND_THEN_LOOK, WORK));
     failEverywhere(Plan.of(REFUND_UNAWAITED, Plan.of(ALL_BY_JDK, WORK)));
     failEverywhere(Plan.of(REFUND_UNAWAITED, Plan.of(Form.LETTER_LEG)));
     failEverywhere(Plan.of(REFUND_UNAWAITED, Plan.of(Form.CALLBACK_LEG)));

@@ -36,10 +36,10 @@ public class Courier {
     OBSERVE_IN_CHAIN,
     COUNT_FAILURE,
     REFUND_UNAWAITED,
-    /** Learns of the failure from the future, and not from a parameter. */
-    REFUND_BY_FUTURE,
-    /** Counts in any case, and only then looks at the failure. */
-    COUNT_THEN_LOOK,
+    /** Counts in any case, with a value from a future that it has captured. */
+    OBSERVE_CAPTURED,
+    /** Refunds, and only then looks at the failure. */
+    REFUND_THEN_LOOK,
     /** Has another actor take by a letter, and then does work. */
     LETTER_LEG,
     /** Takes from a {@code whenComplete}, and then does work. */
@@ -157,21 +157,19 @@ public class Courier {
                     var _ =
                         CompletableFuture.completedFuture("count " + name).thenCompose(self::note);
                   });
-      case REFUND_BY_FUTURE -> {
+      case OBSERVE_CAPTURED -> {
         CompletableFuture<Void> part = parts.getFirst();
         yield part.whenComplete(
             (_, _) -> {
-              if (part.isCompletedExceptionally()) {
-                var _ = self.note("refund " + name);
-              }
+              var _ = self.note("count " + name + part.isDone());
             });
       }
-      case COUNT_THEN_LOOK ->
+      case REFUND_THEN_LOOK ->
           parts
               .getFirst()
               .whenComplete(
                   (_, failure) -> {
-                    var _ = self.note("count " + name);
+                    var _ = self.note("refund " + name);
                     if (failure != null) {
                       throw new IllegalStateException(name);
                     }

@@ -1,0 +1,13 @@
+# E3102. A handler that refunds every failure never refunded
+
+**Fixed.**
+
+**Found by** a test of recent fixes from outside. No release had it.
+
+**Showed** The handler only worded its reason by a pattern or a switch. It threw before its refund, in every run.
+
+**Cause** An attempt at [E151](E151-a-failed-http-call-stranded-its-task.md) had `instanceof` take a `WorkFailed` for its original, so the cast that followed failed. A switch was made to throw.
+
+**Fix** The attempt is undone.
+
+**Test** `JdkFuturesTest#aWovenHandlerGoesOnPastATypeThatItsStandInLacks`.
