@@ -19,7 +19,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** The orders that the command gives a node, one of whose actors keeps letters of two causes. */
 final class LettersCommandTest {
-  private static final String SENDERS = "{'senders':[%s],'unheard':[]}";
   private static final String LETTERS =
       """
       {'matched':6,'letters':[
@@ -70,7 +69,9 @@ final class LettersCommandTest {
     if (exchange.getRequestMethod().equals("POST")) {
       orders.add(target.substring(target.lastIndexOf('/') + 1));
     } else if (target.contains("after=")) {
-      body = SENDERS.formatted(target.endsWith("=") ? "{'sender':'Player/ana'}" : "");
+      body =
+          "{'senders':[%s],'unheard':[]}"
+              .formatted(target.endsWith("=") ? "{'sender':'Player/ana'}" : "");
     }
     try (exchange) {
       exchange.sendResponseHeaders(200, 0);
