@@ -20,7 +20,7 @@ The service's flood, rerun with heaps of 512 MiB: he sent 14 GB, 2.1 GB were acc
 **Not shown** The check at the start is a floor, and no proof that all bounds fit together. With a heap of under a few GiB, the bounds of HTTP, of connections and of JRaft's log in memory (252 MiB)
 still add up to more than it holds.
 
-**Left** 200 connections that send updates of 900 KB to as many multi-instance actors end a node of 256 MiB within 20 s. To single-instance actors, the same flood did not. `./tern bugs X4` is expected to fail.
+**Left** 200 connections that send updates of 900 KB to as many multi-instance actors ended a node of 256 MiB within 20 s, in three runs of three. To single-instance actors, the same flood did not. A shorter script, on later code, did not show it in two runs, and we do not know why. So it has no case yet.
 Two heap dumps showed no one holder. Idle actors had 36 to 49 MB. Each awake copy and its sequencer held about ten arrays of an update's size, in the view, its redo log, its last turn, the journal, the prefix and the commit, which is more than the budgets count.
 
 **Tried** To cut HTTP's pool of requests to a sixteenth of the heap. The node still ended, so it was undone. Left to try: charge copies, sequencers and lingering actors for all those arrays, and lower the budgets' floors of 32 MiB with the heap.
