@@ -9,3 +9,5 @@
 **Fix** Each actor keeps a record of its trades for a week. A restore runs the missing parts again, and names each. [The journal](../trades.md#a-lost-region) has the options.
 
 **Test** `RestoredTradesTest#aRegionThatIsLostAmidTradesAndMovesLeavesNoneTorn`, and the five cases after it.
+
+**Test of what is left** `HalfRestoredTest#aTradeThatIsOverAWeekOldIsWhole` is marked as expected to fail. Its restore takes `--accept-data-loss`. No case tears a trade by filling an actor's ring of records.

@@ -16,3 +16,5 @@ and a retry can go on from any of them. An update leaves only after the step tha
 **Cost** Such a task now writes all that it read before its next update, which waits for that, and a retry reads it all back. No format has changed. A task that an older build logged so still cannot be finished: its answers were never stored.
 
 **Attacked on real processes** Tasks read five results of 4 MB, in turn and at once, two of exactly 4 MiB, and 120 of 100 KB, and then sent an update into a partition. The source was changed, and both nodes were killed. In the one run, each retry finished with the first answers, and applied each update once. A kill between two steps of one split was not aimed at.
+
+**Test of what is left** `OldTaskTest#oneThatWasLoggedWithoutItsLargeAnswersIsFinished` is marked as expected to fail.

@@ -13,3 +13,5 @@
 **Test** `HalfDoneTaskTest#aTaskIsToldThatAKeyNamesNoRegion` failed before. The seeds' tasks do the same.
 
 **Cost** The task's other updates wait for that answer, and so for the directory. A task that logged such an update under an older format stays half done.
+
+**Test of what is left** It did not reproduce. `OldTaskTest#oneThatLoggedAnUpdateForARegionThatNeverJoinedRefunds` puts such a log in the store, and passes: the retry refunds. That log has the present format, and an older one was not tried.

@@ -15,3 +15,5 @@
 **Cost** Such a task cannot be finished.
 
 **Attacked on real processes** The first script passed twice, but no result went missing in it. With 40 results of 1.5 MB about half did, and tasks that called plainly, tentatively or with versions all stayed in doubt, said why, and refunded nothing. Updates and tasks that return nothing or null were not taken for lost results.
+
+**Test of what is left** `LargeRepeatsTest#suchATaskComesToAnEnd` is marked as expected to fail.

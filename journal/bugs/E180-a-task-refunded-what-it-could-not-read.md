@@ -13,3 +13,5 @@
 **Test** `HalfDoneTaskTest#aTaskDoesNotRefundAnUpdateWhoseResultItsBuildCannotRead` failed before.
 
 **Cost** A result that no build can read leaves its task [stuck](../unfinished-tasks.md).
+
+**Test of what is left** `HalfDoneTaskTest#suchATaskEndsThoughNoBuildCanReadTheResult` is marked as expected to fail.

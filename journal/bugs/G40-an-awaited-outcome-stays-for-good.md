@@ -29,3 +29,5 @@ The other cases there, `LastRelaysTest` and `OldTaskTest` now send their task's 
 
 **Attacked on real processes** Only the new ids were tried, since no run lasted a week. The forgetting was only read, in part, which found nothing. 40 tasks with keys, some nested and some with a keyed update,
 were left half done by the release of disk format 4. After the upgrade each was finished, and made its updates once. So did those of [E112](E112-a-half-done-task-was-invalid.md)'s attack, whose ids bore a day.
+
+**Test of what is left** `ForgottenDaysTest#theOutcomeOfAnOldTaskIsForgottenToo` is marked as expected to fail. No case has a forged receipt.

@@ -38,3 +38,5 @@ and `tern vouch` asks the directory first. What the cut-off side confirmed until
 **Attacked again** By reading. The three runs hold, and 1 and 2 alone make the proof. It shows that promises conflict, and not that the fork cannot be prevented: asking the directory at each call would do that, at the price of 1.
 
 **Found by** The reviewers of `675720e5`, among the limits that its documents admitted.
+
+**Test of what is left** `FencingTest#norIfItsFenceReportedSuccessAndStoppedNothing` is marked as expected to fail. No case has a false `tern vouch`.

@@ -16,3 +16,5 @@ promise 5 owes them a verdict, which only their code can give.
 **Attacked** The stand-in [crashed the shard of any such actor that had a dead letter](O41-a-dead-letter-of-an-unknown-type.md), even with no leave. That is mended. A held letter that is released meanwhile waits for the type.
 
 **Found by** The reviewers of `675720e5`, among the limits that its documents admitted.
+
+**Test of what is left** `UnknownTypeLeaveTest#aTentativeUpdateDoesNotHoldUpALeaveToAnHeirThatHasItsType` is marked as expected to fail.

@@ -10,4 +10,4 @@
 
 **Left to try** List held actors.
 
-**Test** `MoveBesideACutTest` (asserts it).
+**Test** `MoveBesideACutTest#suchAnActorIsNotLockedForAsLongAsTheCutLasts` is marked as expected to fail. It shows the move, and neither the letter nor the voter.

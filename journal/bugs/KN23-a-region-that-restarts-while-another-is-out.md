@@ -10,4 +10,4 @@
 
 **Left to try** None for three regions.
 
-**Test** `UnheardWitnessTest` (asserts it).
+**Test** `UnheardWitnessTest#aRegionThatRestartsOnItsOwnDisksConfirmsWhileAnotherIsAway` is marked as expected to fail.

@@ -14,3 +14,5 @@
 `./tern promises runaway` may show it, though its one run since the fix did not.
 
 **Test** `ExceptionsAtCopiesTest#theCallsBehindOneThatIsStoppedAreServed`.
+
+**Test of what is left** `QuarantineTest#underSuchABanACutOffRegionRefusesNoSoundUpdate` is marked as expected to fail.

@@ -10,4 +10,5 @@
 
 **Left to try** None known.
 
-**Test** None.
+**Test** `ClocksSetBackTest#aCallThatARightClockDatedIsConfirmedAfterTheNodesWereLongAhead` is marked as expected to fail, and shows the floor.
+The cut-off region did not reproduce in one try: its only node was set back by two hours, an hour into the cut, and its next keyed update was confirmed after healing. Why was not traced.

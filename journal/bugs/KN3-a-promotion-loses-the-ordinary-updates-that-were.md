@@ -15,3 +15,5 @@ To ask only when more than half a second is at stake is not possible. A region t
 **Why the loss has no fix** The second of those confirms updates for an hour, as a cut-off region is promised to, and they are on no disk outside it. To keep them, it would have to confirm nothing that another region lacks. `@Survives` is that choice.
 
 **Test** `SitesTest#whatARegionConfirmedBehindACutIsNotGivenUpUnasked`. The standby seeds and `./tern promises destroyed` hold the loss to 0.5 s while links are healthy.
+
+**Test of what is left** `SitesTest#anUpdateThatWasConfirmedAndNotYetShippedOutlivesAPromotion` is marked as expected to fail.

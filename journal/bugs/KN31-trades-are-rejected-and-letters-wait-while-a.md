@@ -10,4 +10,4 @@
 
 **Left to try** Note the trades that are decided during a backup.
 
-**Test** None named.
+**Test** `BackupGapsTest#aLetterIsDeliveredWhileABackupRuns` and `#aTradeIsMadeWhileABackupRuns` are marked as expected to fail.

@@ -10,4 +10,4 @@
 
 **Left to try** None thought safe.
 
-**Test** None named.
+**Test** `HalfRestoredTest#aTaskThatHadMadeItsFirstUpdateMakesItsSecond` is marked as expected to fail.

@@ -27,3 +27,5 @@ By reasoning, the refusal after most nodes are lost is needed: the store fences 
 `HeartbeatRelayTest`'s old demand is missed by up to 20 ms, by hosts that are still members. It now also demands that all doubt themselves within one lease of the cut.
 
 **Found by** The reviewers of `675720e5`.
+
+**Test of what is left** `TwoCopiesInOneRegionTest#aNodeThatIsLeftAloneWithItsStoreServesCopies` is marked as expected to fail.

@@ -15,3 +15,5 @@ The fix of [M82](M82-a-view-goes-back-on-a-slow-store.md#without-the-sequencer) 
 **Left** Beyond those bounds only versions are kept, and calls are refused. Memory must have some bound, and the only other answer would be a view that goes back. The bound could grow with the host's memory if the states were fetched in several messages, which was not built.
 
 **Test** `ViewFloorTest#aLargeStateIsShownWithoutTheSequencerToo`. `#statesForWhichThereWasNoRoomAreRefusedUntilTheyComeAgain` shows what is left.
+
+**Test of what is left** `ViewFloorTest#statesForWhichThereWasNoRoomAreServedInAPartition` is marked as expected to fail.

@@ -29,3 +29,5 @@ In about 24,000 answered reads no view went back, and a later update showed with
 Another fault showed: a read that had waited 0.8 to 0.9 s as the store was found to be stalled was refused before its stand-in had asked the sequencer ([M140](M140-a-stand-in-refuses-before-it-asks.md), older, and mended).
 
 **Without the sequencer** A stand-in now tells its neighbours what it shows, as a loaded copy does. So its view too goes back only if they have died with it. `ViewFloorTest#theSuccessorShowsItWithoutTheSequencer` holds that.
+
+**Test of what is left** `ViewFloorTest#evenIfOnlyAStandInHadShownIt` is marked as expected to fail.

@@ -32,3 +32,5 @@ leaves during a backup, its restore had exactly the gold that there was; without
 The refusal of separate backups was attacked by reading only, and nothing was found.
 
 **Found by** The reviewers of `675720e5`.
+
+**Test of what is left** `BackupGapsTest#aLetterThatWasConfirmedBeforeTwoSeparateBackupsGetsItsTurn` is marked as expected to fail. Its restore takes `--accept-data-loss`.

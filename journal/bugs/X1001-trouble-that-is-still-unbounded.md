@@ -20,3 +20,5 @@ A `jwks_uri` that dripped its body was never asked again.
 A real node of 256 MiB took 2,000 senders of 200 KB in a cut, and afterwards delivered for 35 of them a second.
 
 **Test** `WaitingBudgetTest`, `DamagedHeaderTest` and `LoginKeysTest#aFetchWhoseAnswerDripsIsGivenUpAndMadeAgain`.
+
+**Test of what is left** `DamagedSurvivorTest#aDamagedRowDoesNotFailItsShard` is marked as expected to fail. It shows the restore, and neither the refilling nor the names in memory.

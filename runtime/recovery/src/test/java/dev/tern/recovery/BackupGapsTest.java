@@ -28,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What was confirmed before a backup began, and is not there after the restore. */
 final class BackupGapsTest {
@@ -243,6 +244,55 @@ final class BackupGapsTest {
     next.acceptsLoss = true;
 
     assertThat(next.restore("east", last, ofSurvivor).restored()).isPositive();
+  }
+
+  @Test
+  @ExpectedToFail("U7")
+  void aLetterThatWasConfirmedBeforeTwoSeparateBackupsGetsItsTurn() {
+    deployTheMarket(drill);
+    drill.call("south", SingleTraderRef.Requests.books(friend).withMoveHere());
+    drill.call("west", SingleTraderRef.Requests.books(giver).withMoveHere());
+    SimLinks.Cut cut = drill.silence("west", "south");
+    give();
+    BackupFolder ofFriend = drill.backUp(parent.resolve("south"), "south");
+    drill.cluster.links().remove(cut);
+    drill.world.runForMs(30_000);
+    BackupFolder ofGiver = drill.backUp(parent.resolve("others"), "east", "west");
+    Drill next = new Drill(2, "tern-2", 3, "east");
+    deployTheMarket(next);
+    next.acceptsLoss = true;
+
+    next.restore("east", ofFriend, ofGiver);
+    next.world.runForMs(30_000);
+
+    assertThat(List.of(version(next, "east", giver), version(next, "east", friend)))
+        .containsExactly(1L, 1L);
+  }
+
+  @Test
+  @ExpectedToFail("KN31")
+  void aLetterIsDeliveredWhileABackupRuns() {
+    deployTheMarket(drill);
+    drill.call("south", SingleTraderRef.Requests.books(friend).withMoveHere());
+    CompletableFuture<BackupManifest> backup = begin();
+
+    give();
+    drill.world.runForMs(2000);
+
+    assertThat(backup).isNotDone();
+    assertThat(version(drill, "south", friend)).isOne();
+  }
+
+  @Test
+  @ExpectedToFail("KN31")
+  void aTradeIsMadeWhileABackupRuns() {
+    Merchants.open(drill).create("buyer", "seller");
+    CompletableFuture<BackupManifest> backup = begin();
+
+    List<Answer> answers = drill.call("east", Merchants.deal(1, 30, "buyer", "seller"));
+
+    assertThat(backup).isNotDone();
+    assertThat(answers.getLast()).isInstanceOf(Answer.Confirmed.class);
   }
 
   private void give() {

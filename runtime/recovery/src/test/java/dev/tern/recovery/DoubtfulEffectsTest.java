@@ -27,6 +27,7 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A sender goes back in a restore, and its receiver has lost nothing. */
 final class DoubtfulEffectsTest {
@@ -82,6 +83,27 @@ final class DoubtfulEffectsTest {
     awaitMailOf(LAGGARD);
 
     loseAllThatFollows();
+  }
+
+  @Test
+  @ExpectedToFail("S181")
+  void norOneThatASurvivorsUnacknowledgedLetterReachesAgain() {
+    now = tenants(new Drill(3, "tern", 0, "east", "west", "south"));
+    now.call("south", Requests.moveIn(PAYEE, ""));
+    now.call("west", Requests.moveIn(PAYER.key(), ""));
+    assertThat(payments(PAYER.key())).isZero();
+    BackupFolder backup = now.backUp(parent.resolve("west"), "west");
+    now.silence("west", "east");
+    confirm(Requests.payThrough(now.client("east").caller().mintKey(), PAYER.key(), PAYEE));
+    now.world.runForMs(5000);
+    assertThat(payments(PAYEE)).as("before the loss").isOne();
+    now.region("west").destroy();
+    now.declareLost("west");
+
+    now.restore("east", backup);
+    now.world.runForMs(60_000);
+
+    assertThat(payments(PAYEE)).as("after the restore").isOne();
   }
 
   @Test

@@ -43,6 +43,18 @@ final class FencingTest {
   }
 
   @Test
+  @ExpectedToFail("K10")
+  void norIfItsFenceReportedSuccessAndStoppedNothing() {
+    BackupFolder backup = cutOffWest();
+
+    drill.declareLostUnfenced("west");
+    drill.restore("east", backup);
+
+    assertThat(drill.confirm("east", append(2))).containsExactly(1L, 2L);
+    assertWestConfirmsNothing();
+  }
+
+  @Test
   void aRegionThatIsOnlyCutOffGoesOnConfirming() {
     cutOffWest();
     drill.world.runForMs(11 * 60_000);

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * One client still reaches a copy's host, and another reaches the host that replaces it. The first
@@ -154,6 +155,18 @@ final class TwoCopiesInOneRegionTest {
     lost.getFirst().start();
     it.ticker.world.runForMs(3000);
     assertThat(it.ticker.call(it.writer, TickerRef.Requests.publish(it.key, 2)).getFirst())
+        .isInstanceOf(Answer.Tentative.class);
+  }
+
+  @Test
+  @ExpectedToFail("M10")
+  void aNodeThatIsLeftAloneWithItsStoreServesCopies() {
+    Stage it = new Stage(false);
+
+    it.ticker.near.nodes().subList(1, 3).forEach(SimNode::crash);
+    it.ticker.world.runForMs(60_000);
+
+    assertThat(it.ticker.call(it.writer, TickerRef.Requests.publish(it.key, 1)).getFirst())
         .isInstanceOf(Answer.Tentative.class);
   }
 

@@ -105,14 +105,39 @@ final class ViewFloorTest {
   @Test
   @ExpectedToFail("M82")
   void evenAfterAPowerCutInAPartition() {
+    assertThat(headlinesAfterAPowerCutInAPartition(KEY)).containsOnly(30L);
+  }
+
+  @Test
+  @ExpectedToFail("M83")
+  void evenIfOnlyAStandInHadShownIt() {
+    assertThat(headlinesAfterAPowerCutInAPartition("cold")).containsOnly(30L);
+  }
+
+  @Test
+  @ExpectedToFail("M2101")
+  void statesForWhichThereWasNoRoomAreServedInAPartition() {
+    TickerCluster ticker = new TickerCluster(1, 1);
+    List<String> keys = IntStream.range(0, 30).mapToObj(i -> "board-" + i).toList();
+    SimLinks.Cut stall = showLargeUnsaved(ticker, keys);
+
+    part(ticker);
+    ticker.near.store().coldStart();
+    ticker.cluster.links().remove(stall);
+    ticker.world.runForMs(10_000);
+
+    assertThat(keys).filteredOn(key -> textsOf(ticker, key).isEmpty()).as("refused").isEmpty();
+  }
+
+  private static List<Long> headlinesAfterAPowerCutInAPartition(String key) {
     TickerCluster ticker = new TickerCluster(1, 3);
-    SimLinks.Cut stall = showUnsaved(ticker, KEY);
+    SimLinks.Cut stall = showUnsaved(ticker, key);
     part(ticker);
     ticker.near.nodes().forEach(SimNode::crash);
     ticker.near.nodes().forEach(SimNode::start);
     ticker.cluster.links().remove(stall);
 
-    assertThat(headlinesShownFor(ticker, KEY, 15_000)).containsOnly(30L);
+    return headlinesShownFor(ticker, key, 15_000);
   }
 
   private static SimLinks.Cut showLargeUnsaved(TickerCluster ticker, List<String> keys) {

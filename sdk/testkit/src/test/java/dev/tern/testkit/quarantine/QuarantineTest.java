@@ -119,6 +119,32 @@ final class QuarantineTest extends Casino {
   }
 
   @Test
+  @ExpectedToFail("KN25")
+  void underSuchABanACutOffRegionRefusesNoSoundUpdate() {
+    SimClient abroad = connect(away, "abroad");
+    for (int i = 0; i < 16; i++) {
+      call(abroad, HallRef.Requests.arm("h" + i, true));
+      call(connect(away, "p" + i), HallRef.Requests.enter("h" + i, true));
+    }
+    Quarantine operator = away.nodes().getFirst().quarantine();
+    assertThat(operator.bans().stream().map(operator::describe))
+        .contains("enter of every Hall, for any player");
+    cluster.links().add((from, to) -> !from.region().equals(to.region()));
+    List<Answer> answers = new ArrayList<>();
+    int before = stops();
+    connect(away, "last").caller().callOnce(HallRef.Requests.enter("h0", true), false, _ -> {});
+    assertThat(world.runUntil(() -> stops() > before, 1000)).isTrue();
+
+    // So many that the caller cannot hide their refusals by retrying.
+    for (int i = 0; i < 200; i++) {
+      abroad.caller().callOnce(HallRef.Requests.enter("h0", false), false, answers::add);
+    }
+    world.runForMs(2500);
+
+    assertThat(answers).hasSize(200).filteredOn(it -> !(it instanceof Answer.Tentative)).isEmpty();
+  }
+
+  @Test
   void aServiceSpeaksForManyPlayersSoItIsBannedOnOneActorFirst() {
     SimClient backend = connect(home, "backend", Role.SERVICE.claim());
     IntStream.range(0, 6).forEach(_ -> call(backend, move("t", true)));

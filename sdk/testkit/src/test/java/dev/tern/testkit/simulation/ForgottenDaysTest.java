@@ -21,6 +21,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The west's copy has applied an update of a task, which never released its outcome. */
 final class ForgottenDaysTest {
@@ -65,6 +66,15 @@ final class ForgottenDaysTest {
     abandon(today + 30);
 
     assertThat(isKept(today + 30)).isTrue();
+  }
+
+  /** The ids of a task that began under disk format 4 bear no day. */
+  @Test
+  @ExpectedToFail("G40")
+  void theOutcomeOfAnOldTaskIsForgottenToo() {
+    abandon(0);
+
+    assertThat(isKept(0)).as("kept after nine days").isFalse();
   }
 
   /** With no day, or one that is far off, its outcome would stay for good. */

@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** With no fault, a task that has made an update comes to an end, and does not deny that update. */
 final class HalfDoneTaskTest {
@@ -75,6 +76,19 @@ final class HalfDoneTaskTest {
     }
 
     assertThat(retry(task)).isInstanceOf(Answer.Confirmed.class);
+    assertThat(balance()).isEqualTo(-1);
+  }
+
+  @Test
+  @ExpectedToFail("E180")
+  void suchATaskEndsThoughNoBuildCanReadTheResult() {
+    Teller.STRICT.set(true);
+    try {
+      assertThat(retry(TellerRef.Requests.depositOrRefund("crown", "other")))
+          .isInstanceOfAny(Answer.Confirmed.class, Answer.Rejected.class);
+    } finally {
+      Teller.STRICT.set(false);
+    }
     assertThat(balance()).isEqualTo(-1);
   }
 

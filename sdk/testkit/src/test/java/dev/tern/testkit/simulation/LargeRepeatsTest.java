@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Keys with large results are confirmed in one region, and repeated together through another. */
 final class LargeRepeatsTest {
@@ -51,6 +52,20 @@ final class LargeRepeatsTest {
         .isInstanceOfSatisfying(
             Answer.InDoubt.class,
             it -> assertThat(it.reason()).contains("result is no longer kept"));
+  }
+
+  @Test
+  @ExpectedToFail("E160")
+  void suchATaskComesToAnEnd() {
+    repeat(i -> TroveRef.Requests.search("t", i));
+    dropResultsInTheEast();
+    Request task = TroveRef.Requests.searchAll("east", "t", KEYS).withIdempotencyKey("once");
+
+    scenario.call(scenario.inEast, task);
+    scenario.world.runForMs(30_000);
+
+    assertThat(scenario.settled(scenario.inEast, task))
+        .isInstanceOfAny(Answer.Confirmed.class, Answer.Rejected.class);
   }
 
   /** Leaves the keys' outcomes as earlier releases stored the last of such repeats. */

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The west and the east are cut apart, and the north reaches both. */
 final class MoveBesideACutTest {
@@ -53,10 +54,7 @@ final class MoveBesideACutTest {
 
   @Test
   void anActorThatTheCutCatchesOnItsWayIsRefusedUntilItHealsAndLosesNothing() {
-    inEast.caller().call(append().withMoveHere(), _ -> {});
-    assertThat(world.runUntil(() -> cluster.count(HostStats.Event.HANDOVER_STARTED) > 0, 2000))
-        .isTrue();
-    cluster.links().add(WEST_FROM_EAST);
+    cutAMoveShort();
     world.runForMs(10_000);
 
     assertThat(ask(inNorth, append())).isInstanceOf(Answer.Refused.class);
@@ -66,6 +64,22 @@ final class MoveBesideACutTest {
     assertThat(ask(inNorth, append()))
         .isInstanceOfSatisfying(
             Answer.Confirmed.class, it -> assertThat(it.version()).isEqualTo(4));
+  }
+
+  @Test
+  @ExpectedToFail("KN18")
+  void suchAnActorIsNotLockedForAsLongAsTheCutLasts() {
+    cutAMoveShort();
+    world.runForMs(120_000);
+
+    assertThat(ask(inNorth, append())).isInstanceOf(Answer.Confirmed.class);
+  }
+
+  private void cutAMoveShort() {
+    inEast.caller().call(append().withMoveHere(), _ -> {});
+    assertThat(world.runUntil(() -> cluster.count(HostStats.Event.HANDOVER_STARTED) > 0, 2000))
+        .isTrue();
+    cluster.links().add(WEST_FROM_EAST);
   }
 
   private SimClient clientOfNew(String region) {

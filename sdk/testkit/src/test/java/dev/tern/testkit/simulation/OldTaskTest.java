@@ -12,7 +12,9 @@ import dev.tern.core.CallId;
 import dev.tern.core.Catalog;
 import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.shard.StoredOutcome;
+import dev.tern.testkit.cluster.RegionShape;
 import dev.tern.testkit.cluster.SimNode;
+import dev.tern.testkit.cluster.SimRegion;
 import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.probe.MultiProbeType;
 import dev.tern.testkit.treasury.TreasuryRef;
@@ -22,6 +24,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A task began under an older disk format, and its last update was applied unheard. */
 final class OldTaskTest {
@@ -125,6 +128,61 @@ final class OldTaskTest {
 
     assertThat(scenario.taskMarks()).isZero();
     assertThat(List.of(balance("crown"), balance("far"))).containsExactly(0L, 90L);
+  }
+
+  @Test
+  @ExpectedToFail("E120")
+  void oneThatWasLoggedWithoutItsLargeAnswersIsFinished() {
+    scenario.deploy(new Catalog(List.of(TreasuryType.INSTANCE)));
+    scenario.settled(scenario.inEast, TreasuryRef.Requests.change("far", 0));
+    scenario.settled(scenario.inWest, TreasuryRef.Requests.change("crown", 0));
+    Request pay = TreasuryRef.Requests.payAfterAudit("crown", "far", 2).withIdempotencyKey("once");
+    scenario.partition();
+    scenario.settled(scenario.inWest, pay);
+    scenario.crashWestAndUnmarkTasks();
+    TaskLogs.takeOutAnswers(scenario.west, CROWN, TASK, 2);
+    scenario.heal();
+
+    Answer retry = restartAndRetry(pay);
+
+    assertThat(List.of(balance("crown"), balance("far")))
+        .as("after %s", retry)
+        .containsExactly(-1L, 1L);
+  }
+
+  /** No build logs such an update now, so the log comes from a cluster that has the region. */
+  @Test
+  void oneThatLoggedAnUpdateForARegionThatNeverJoinedRefunds() {
+    Catalog build = new Catalog(List.of(TreasuryType.INSTANCE));
+    Request pay = TreasuryRef.Requests.payOrUndo("crown", "~3~bob").withIdempotencyKey("once");
+    Scenario twin = new Scenario(Wiring.DIRECT);
+    twin.deploy(build);
+    SimRegion third = twin.cluster.start(new RegionShape("south", 1, 1, 1, 1 << 20));
+    twin.world.runForMs(15_000);
+    third.nodes().forEach(SimNode::crash);
+    twin.settled(twin.inWest, pay);
+    scenario.deploy(build);
+    scenario.settled(
+        scenario.inWest, TreasuryRef.Requests.change("crown", -5).withIdempotencyKey("debit"));
+    scenario.crashWestAndUnmarkTasks();
+    for (byte[] key : twin.west.store().keys(CROWN.shard(), StoreKeys.memories(CROWN))) {
+      scenario
+          .west
+          .store()
+          .poke(CROWN.shard(), key, twin.west.store().peek(CROWN.shard(), key).orElseThrow());
+    }
+
+    Answer retry = restartAndRetry(pay);
+
+    assertThat(balance("crown")).as("after %s", retry).isZero();
+  }
+
+  private Answer restartAndRetry(Request task) {
+    scenario.west.nodes().forEach(SimNode::start);
+    scenario.world.runForMs(15_000);
+    scenario.settled(scenario.inWest, task);
+    scenario.world.runForMs(60_000);
+    return scenario.settled(scenario.inWest, task);
   }
 
   private byte[] makeOld(long seed, int index, int lessBytes) {

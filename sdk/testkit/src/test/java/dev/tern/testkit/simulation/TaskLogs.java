@@ -14,6 +14,7 @@ import dev.tern.core.shard.StoredOutcome;
 import dev.tern.core.shard.WallClocks;
 import dev.tern.testkit.cluster.SimRegion;
 import java.util.Arrays;
+import java.util.function.BiFunction;
 
 /** Rewrites a task's log in the store of a region that is down. */
 final class TaskLogs {
@@ -23,6 +24,36 @@ final class TaskLogs {
 
   /** Leaves the steps of a task with an idempotency key as disk format 6 had them. */
   static void takeOutDigests(SimRegion region, ActorId actor, CallId task) {
+    rewrite(region, actor, task, TaskLogs::withoutDigest);
+  }
+
+  /** Also leaves one step as an older build did if its answers were too large: without them. */
+  static void takeOutAnswers(SimRegion region, ActorId actor, CallId task, int ofStep) {
+    takeOutDigests(region, actor, task);
+    rewrite(region, actor, task, (step, index) -> index == ofStep ? withoutAnswers(step) : step);
+  }
+
+  private static byte[] withoutAnswers(byte[] stored) {
+    Input step = new Input(stored);
+    skipAnswersAndFingerprint(step);
+    return new Output()
+        .writeVarLong(0)
+        .writeLong(0)
+        .writeRaw(Arrays.copyOfRange(stored, step.position(), stored.length))
+        .toBytes();
+  }
+
+  private static void skipAnswersAndFingerprint(Input step) {
+    for (int heard = step.readCount(); heard > 0; heard--) {
+      step.readVarInt();
+      AnswerCodec.read(step);
+      step.readBoolean();
+    }
+    step.readLong();
+  }
+
+  private static void rewrite(
+      SimRegion region, ActorId actor, CallId task, BiFunction<byte[], Integer, byte[]> change) {
     long seed = 0;
     int index = 0;
     while (region.store().peek(actor.shard(), keyOf(actor, task, seed, index)).orElse(null)
@@ -31,7 +62,7 @@ final class TaskLogs {
       StoredOutcome stored = StoredOutcome.read(row);
       byte[] step = requireNonNull(((Answer.Confirmed) stored.answer()).result());
       seed = index == 0 ? new Input(step).readLong() : seed;
-      Answer old = new Answer.Confirmed(0, withoutDigest(step, index++));
+      Answer old = new Answer.Confirmed(0, change.apply(step, index++));
       region
           .store()
           .poke(
@@ -49,12 +80,7 @@ final class TaskLogs {
       step.skip(2 * Long.BYTES);
       step.readVarInt();
     }
-    for (int heard = step.readCount(); heard > 0; heard--) {
-      step.readVarInt();
-      AnswerCodec.read(step);
-      step.readBoolean();
-    }
-    step.readLong();
+    skipAnswersAndFingerprint(step);
     step.readVarInt();
     WallClocks.Reading.read(step);
     step.readVarLong();

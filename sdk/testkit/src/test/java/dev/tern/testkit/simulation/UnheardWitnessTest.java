@@ -29,6 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A purse moves east, the west's store forgets that, and the host that could tell is not heard. */
 @ParameterizedClass(name = "database: {0}")
@@ -110,6 +111,15 @@ final class UnheardWitnessTest {
     cuts.forEach(cluster.links()::remove);
     world.runForMs(5000);
     assertThat(ask(inWest, append(4))).isInstanceOf(Answer.Confirmed.class);
+  }
+
+  @Test
+  @ExpectedToFail("KN23")
+  void aRegionThatRestartsOnItsOwnDisksConfirmsWhileAnotherIsAway() {
+    restartBesideTheNorthAlone(false);
+    world.runForMs(60_000);
+
+    assertThat(ask(inWest, append(3))).isInstanceOf(Answer.Confirmed.class);
   }
 
   @Test

@@ -22,6 +22,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The west leaves with unfinished business of actors that its build, or the east's, lacks. */
 final class UnknownTypeLeaveTest {
@@ -86,6 +87,24 @@ final class UnknownTypeLeaveTest {
 
   @Test
   void aLeaveSaysThatATentativeUpdateNeedsItsTypeAndGoesOnOnceBothHaveIt() {
+    beginToLeaveWithATentativeUpdate();
+    assertThat(leaver.status().problem()).contains("that this build has their type");
+    deploy(scenario.west, FULL);
+
+    assertThat(scenario.west.is(Topology.Standing.LEFT)).isTrue();
+    assertThat(scenario.latestLog("m")).containsExactly(1L, 2L);
+  }
+
+  @Test
+  @ExpectedToFail("K47")
+  void aTentativeUpdateDoesNotHoldUpALeaveToAnHeirThatHasItsType() {
+    beginToLeaveWithATentativeUpdate();
+
+    assertThat(scenario.west.is(Topology.Standing.LEFT)).as(leaver.status().problem()).isTrue();
+    assertThat(scenario.latestLog("m")).containsExactly(1L, 2L);
+  }
+
+  private void beginToLeaveWithATentativeUpdate() {
     scenario.deploy(FULL);
     scenario.settled(scenario.inEast, MultiProbeRef.Requests.append("m", 1, 0));
     scenario.partition();
@@ -95,11 +114,6 @@ final class UnknownTypeLeaveTest {
 
     leaver.requestLeave("east");
     scenario.world.runForMs(60_000);
-    assertThat(leaver.status().problem()).contains("that this build has their type");
-    deploy(scenario.west, FULL);
-
-    assertThat(scenario.west.is(Topology.Standing.LEFT)).isTrue();
-    assertThat(scenario.latestLog("m")).containsExactly(1L, 2L);
   }
 
   private void leave(boolean leaverLacks, boolean heirLacks) {

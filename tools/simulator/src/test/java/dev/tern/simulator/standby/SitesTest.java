@@ -162,6 +162,25 @@ class SitesTest {
         "--accept-unshipped-loss");
   }
 
+  @Test
+  @ExpectedToFail("KN3")
+  void anUpdateThatWasConfirmedAndNotYetShippedOutlivesAPromotion() {
+    found(3);
+    SimRegion other = spare();
+    SimLinks.Cut cut = StandbyCluster.cutOff("home");
+    buy();
+    world.runForMs(1000);
+    links.add(cut);
+    assertThat(ask(home, note())).isInstanceOf(Answer.Confirmed.class);
+    home.destroyServers();
+    links.remove(cut);
+
+    promote(other, "home");
+    sites.awaitServing();
+
+    assertThat(tags(other)).containsExactly(1, 2);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void aSilentRegionKeepsItsStandbyUntilItServesAgain(boolean destroyed) {

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A region whose standby and spare are both behind, as after it has written a burst. */
 class SlowShippingTest {
@@ -70,6 +71,25 @@ class SlowShippingTest {
     world.runForMs(2000);
 
     assertThat(answers.stream().filter(Answer.Confirmed.class::isInstance).count()).isEqualTo(60);
+  }
+
+  @Test
+  @ExpectedToFail("T2002")
+  void norDoesAVerdictFromAbroad() {
+    for (int step = 0; step < 100; step++) {
+      delayShipping(home, 40L * step);
+      call(home, CoinJarRef.Requests.note(home.mintedKey("jar"), step));
+      world.runForMs(100);
+    }
+    List<Answer> ofNote = new ArrayList<>();
+
+    home.clients()
+        .getFirst()
+        .caller()
+        .call(NoticeBoardRef.Requests.note(abroad.mintedKey("board"), 1), ofNote::add);
+    world.runForMs(3000);
+
+    assertThat(ofNote).hasExactlyElementsOfTypes(Answer.Tentative.class, Answer.Confirmed.class);
   }
 
   private static void delayShipping(SimRegion region, long ms) {
