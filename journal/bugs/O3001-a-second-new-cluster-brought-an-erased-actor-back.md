@@ -1,6 +1,6 @@
 # O3001. A second new cluster brought an erased actor back
 
-**Fixed.**
+**Partly fixed.** A later cluster's mark in the backup itself is not heeded, unless a backup of that cluster lies beside it.
 
 **Found by** A test of the operator's tools from outside.
 
@@ -8,8 +8,10 @@
 
 **Cause** A restore heeded only the erasures of its own cluster and of those that wrote its backups.
 
-**Fix** A new cluster also heeds a cluster whose backups, in the same folder, show that it was restored from one that is given. And it heeds a mark that `--backups` left in a given backup, if that cluster's regions and era fit a successor.
+**Fix** A new cluster also heeds a cluster whose backups, in the same folder, show that it was restored from one that is given.
 
-**Cost** A mark does not name its cluster's forebears. An unrelated cluster that was itself restored, and is given this folder with `--backups`, can have a namesake left out. The restore prints each actor that it leaves out.
+**Tried** To heed any mark whose cluster's regions and era fit a successor. A test of that from outside had an unrelated cluster's erasure delete a living namesake (R3101), so it was undone. A mark would have to name its cluster's forebears.
 
-**Test** `RestoredErasuresTest#soDoesTheClusterThatWasRestoredFromIt`.
+**Cost** A restore reads the manifests of the backups beside its own.
+
+**Test** `RestoredErasuresTest#soDoesTheClusterThatWasRestoredFromIt` and `#theNoteOfAClusterThatWasRestoredFromAnotherDeletesNothing`. `#evenByItsNoteAlone` is expected to fail.

@@ -1,6 +1,8 @@
 # O3007. A leave dropped the records of erasures
 
-**Fixed.**
+**Partly fixed.** A new cluster does not take over the records of the one that it was restored from. `RestoredErasuresTest#orOfAClusterThatCameAfterThem` is expected to fail.
+
+**Tried** To have a restore store every erasure that it had heard of. A test of that from outside had a sibling cluster's erasure delete an actor that was created later (R3102), since versions mean nothing between siblings. It was undone.
 
 **Found by** A test of the operator's tools from outside.
 
@@ -8,6 +10,6 @@
 
 **Cause** Only the regions of that time had the record. A new cluster lost it too.
 
-**Fix** A leaver bequeaths its records, and a restore gives the heir all that it has heeded.
+**Fix** A leaver bequeaths its records.
 
 **Test** `RestoredErasuresTest#soDoesOneOfARegionThatCameAfterAllWhichKnew`.

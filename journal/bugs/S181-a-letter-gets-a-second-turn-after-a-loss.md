@@ -20,7 +20,8 @@ That fault is far more common, and an operator cannot tell which dead letters to
 
 **Closed** The command is gone, and a restore sets aside what is in doubt; see [one way back](../one-way-back.md). The three marked cases are now in `DoubtfulEffectsTest`, as restores. They fail with the planted bugs `restore-doubtful-letter-restamped` and `restore-overdue-reminder-fires`.
 
-**Two actors that both go back** A letter between them has its turn again, and what that turn sent paid a third actor twice. A delivery now says which letters its sender held when it was restored. A receiver that has gone back too runs those apart, and sets aside their letters, reminders and timers.
+**Two actors that both go back** A letter between them has its turn again, and what that turn sent paid a third actor twice. A delivery now says which letters its sender held when it was restored. A receiver that has gone back too runs those apart, and sets aside what they send at once.
+To set aside their reminders too killed ones that could not have fired (R3103), and was undone. So those may fire twice.
 `DoubtfulEffectsTest#norDoesAReceiverThatWentBackTooPassItOnAgain` failed before.
 
 **Left** An update that a restore undid is taken for new if a client, a survivor's journal or a survivor's unacknowledged letter brings it again. Nothing tells it from one that waited out the loss, and to set aside the letters of all those would stop far more than it saves.

@@ -5,13 +5,10 @@ import dev.tern.core.Limits;
 import dev.tern.core.data.Erasure;
 import dev.tern.core.data.Lineage;
 import dev.tern.core.directory.Topology;
-import dev.tern.core.shard.StoreKeys;
-import dev.tern.core.store.Store;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -22,13 +19,10 @@ import java.util.stream.Stream;
 
 /** The erasures that a restore has heard of, from surviving regions and from backups. */
 final class Erasures {
-  private final Map<Integer, Map<ActorId, Set<Erasure>>> byShard = new HashMap<>();
+  private final Map<ActorId, Set<Erasure>> byActor = new HashMap<>();
 
   void add(Erasure erasure) {
-    byShard
-        .computeIfAbsent(erasure.actor().shard(), _ -> new LinkedHashMap<>())
-        .computeIfAbsent(erasure.actor(), _ -> new LinkedHashSet<>())
-        .add(erasure);
+    byActor.computeIfAbsent(erasure.actor(), _ -> new LinkedHashSet<>()).add(erasure);
   }
 
   /**
@@ -46,17 +40,8 @@ final class Erasures {
       clusters.addAll(restoredFrom(given, neighbours));
     }
     Predicate<Lineage> known = it -> clusters.contains(it.cluster());
-    for (Restore.Source source : given) {
-      // Only 'tern erase --backups' puts a later cluster's erasure into a backup.
-      Topology then = source.manifest().topology();
-      addFrom(source.folder(), known.or(it -> now.awaitsDirectory() && maySucceed(it, then)), line);
-    }
+    given.forEach(it -> addFrom(it.folder(), known, line));
     neighbours.forEach(it -> addFrom(it, known, line));
-  }
-
-  private static boolean maySucceed(Lineage later, Topology former) {
-    return later.regions() > former.regions().size()
-        && later.era() >= Topology.afterFormer(former.regions().size()).nextEra();
   }
 
   /** The clusters that the neighbours show to go on from the given backups, at any remove. */
@@ -97,15 +82,6 @@ final class Erasures {
   }
 
   Set<Erasure> of(ActorId actor) {
-    return byShard.getOrDefault(actor.shard(), Map.of()).getOrDefault(actor, Set.of());
-  }
-
-  /** What a shard is to keep, which is each actor's last. */
-  Stream<Store.Entry> rows(int shard) {
-    return byShard.getOrDefault(shard, Map.of()).values().stream()
-        .flatMap(
-            all ->
-                all.stream().reduce((a, b) -> b.covers(a.lineage(), a.version()) ? b : a).stream())
-        .map(it -> new Store.Entry(StoreKeys.erasure(it.actor()), it.toBytes()));
+    return byActor.getOrDefault(actor, Set.of());
   }
 }

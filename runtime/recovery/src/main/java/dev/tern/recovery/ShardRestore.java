@@ -232,7 +232,6 @@ final class ShardRestore {
   /** Actors go in before any pointer to them, so that a repeat finds whatever is pointed at. */
   CompletableFuture<Restore.Tally> carryOut(TradeLedger trades, Erasures erasures) {
     trades.of(shard).forEach(this::consider);
-    erasures.rows(shard).forEach(heir.memories::add);
     return gather()
         .thenRun(
             () -> dossiers.forEach((actor, dossier) -> decide(actor, dossier, trades, erasures)))

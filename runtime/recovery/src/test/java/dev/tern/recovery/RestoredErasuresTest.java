@@ -20,8 +20,6 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Ana's two actors are erased after a backup. Bo's is not. */
@@ -73,9 +71,18 @@ final class RestoredErasuresTest {
     assertOnlyBoIsIn(next);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void soDoesOneOfARegionThatCameAfterAllWhichKnew(boolean byLeaves) {
+  @Test
+  void soDoesOneOfARegionThatCameAfterAllWhichKnew() {
+    restoreBesideAnHeirsBackup(true);
+  }
+
+  @Test
+  @ExpectedToFail("O3007")
+  void orOfAClusterThatCameAfterThem() {
+    restoreBesideAnHeirsBackup(false);
+  }
+
+  private void restoreBesideAnHeirsBackup(boolean byLeaves) {
     Drill heir = drill;
     if (byLeaves) {
       drill.rejoin("north");
@@ -105,9 +112,33 @@ final class RestoredErasuresTest {
     assertOnlyBoIsIn(next);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void soDoesTheClusterThatWasRestoredFromIt(boolean byNote) {
+  @Test
+  void soDoesTheClusterThatWasRestoredFromIt() {
+    restoreAfterASuccessorsErasure(false);
+  }
+
+  @Test
+  @ExpectedToFail("O3001")
+  void evenByItsNoteAlone() {
+    restoreAfterASuccessorsErasure(true);
+  }
+
+  @Test
+  void theNoteOfAClusterThatWasRestoredFromAnotherDeletesNothing() {
+    Drill other = new Drill(3, "other", 0, "west", "east");
+    populate(other);
+    BackupFolder ofOther = other.backUp(root.resolve("other"));
+    Drill second = new Drill(2, "tern-2", 3, "west");
+    second.restore("west", before);
+    ofOther.note(erase(second, SINGLE));
+    Drill next = new Drill(4, "other-2", 2, "west");
+
+    next.restore("west", ofOther);
+
+    assertThat(row(next, SINGLE, "ana").exists()).isTrue();
+  }
+
+  private void restoreAfterASuccessorsErasure(boolean byNote) {
     Drill second = new Drill(2, "tern-2", 3, "west");
     second.restore("west", before);
     List<Erasure> since = List.of(erase(second, SINGLE), erase(second, MULTI));

@@ -492,7 +492,7 @@ public final class ActorEffects {
     unsaved |= presence.admit();
     if (!letterbox.isEmpty()) {
       if (letterbox.open(turns, seat.location().era(), this::roomBytesFor)) {
-        take(mailbag.setLettersAside(seat.live().takeEffects(), Long.MAX_VALUE), seat.live());
+        take(mailbag.setLettersAside(seat.live().takeEffects(), 0), seat.live());
       }
       unsaved = true;
     }
