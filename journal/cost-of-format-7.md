@@ -35,3 +35,18 @@ Runs this small mostly measure fixed costs and the JIT, so they would hide a dea
 | `a6b19136` | 7 | 564 | 57 | 71 | 5.77 |
 
 A call takes 39% more CPU, by the medians. No run broke a rule of safety. The failed calls are [T2002](bugs/T2002-calls-fail-in-the-peaks-faults.md): the loading was still being shipped.
+
+## After the fixes of crashes and hangs
+
+`74ff9007`, which has T2002's two fixes, took turns with `77c1a9ed` in the same way. Its bench did not wait for the standbys after loading. The three faults are a kill, a pause and a power loss.
+
+| commit | CPU-seconds waited for the hypervisor | calls a CPU-second | windows missed | calls failed in each fault | longest wait in each, s |
+| --- | --- | --- | --- | --- | --- |
+| `77c1a9ed` | 12 | 735 | 7 | 0, 0, 0 | 0.8, 1.2, 1.1 |
+| `74ff9007` | 43 | 508 | 80 | 3, 0, 0 | 7.4, 2.6, 2.2 |
+| `77c1a9ed` | 33 | 692 | 4 | 0, 0, 0 | 0.8, 1.3, 1.1 |
+| `74ff9007` | 4 | 556 | 77 | 7, 9, 9 | 1.1, 3.2, 5.7 |
+| `77c1a9ed` | 1 | 766 | 6 | 0, 0, 0 | 0.8, 1.2, 1.2 |
+| `74ff9007` | 2 | 549 | 71 | 7, 9, 9 | 1.1, 1.9, 6.1 |
+
+A call takes 34% more CPU than in the release, by the medians, which is as before within the noise. Fewer calls fail, but as many windows are missed, and verdicts after the power loss were late in every run. No run broke a rule of safety.

@@ -1,6 +1,7 @@
 # T2002. Calls failed, and waited for up to 7 s, in the peak's faults
 
-**Partly fixed.** A region that writes faster than its links can ship still holds up its own verdicts, letters, moves and tasks abroad, for up to 30 s.
+**Partly fixed.** In [the run that showed it](../cost-of-format-7.md), up to 9 calls still fail in each fault, and some wait for 6 to 7 s. Those were not traced.
+A region that writes faster than its links can ship still holds up its own verdicts, letters, moves and tasks abroad, for up to 30 s.
 
 **Found by** [Timing the fixes](../cost-of-format-7.md) against `77c1a9ed`.
 
@@ -14,9 +15,9 @@ The other suspect, the longer wait for a dead host's neighbours, had no part in 
 | 5 | 92,000 | on | 35 | 4.6 | 22.9 |
 | 5 | 29,000 | off | 0 | 1.1 | 0.5 |
 | 500 | 29,000 | on | 0 | 1.0 | 0.9 |
-| 25 | 460,000 | on, with the fix | 0 | 1.6 | 1.0 |
+| 25 | 460,000 | on, with the fix, and caught up first | 0 | 1.6 | 1.0 |
 
-Each made 1,200 calls a second. The last has the links and actors of the run that first showed the bug, and a fifth of its calls. That run itself has not been repeated.
+Each made 1,200 calls a second. The last has the links and actors of the run that first showed the bug, and a fifth of its calls.
 
 Tern made two things worse than they had to be:
 
@@ -24,10 +25,10 @@ Tern made two things worse than they had to be:
 - After a failover, a shard passed no client's call abroad until its fence had been shipped. That is why the failures came with a fault.
 
 **Fix** The wait at either gate excuses a backlog's age, as a slow store does. While the gate is late, a new epoch passes a client's call on with neither its mark nor its hint of where the actor is, so the call rests on nothing that a promotion could take back.
-The bench waits up to two minutes for the standbys after loading, and notes how long that took.
+To have the bench wait for the standbys after loading would make its check easier, so that was taken out again.
 
 **Left** Once writes outrun the links, one of three must give: local commits wait, effects abroad wait, or the region can no longer be promoted. [The promises](../../docs/promises.md#a-destroyed-region) choose the second for 30 s, and then the third.
-Shipping less than the whole log would make that rarer, and was not tried. A bench across machines does not wait for its standbys.
+Shipping less than the whole log would make that rarer, and was not tried.
 
 **Cost** While a gate holds for over a second, an overloaded actor's backlog may grow older by up to 16 s before it is slowed. A call without a hint can be refused once more if its actor has just moved.
 

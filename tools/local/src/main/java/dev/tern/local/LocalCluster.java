@@ -102,12 +102,6 @@ public final class LocalCluster {
     awaitStandbys(expectedToRun().getFirst());
   }
 
-  /** Returns whether the standbys, if there are any, had all that was written within the limit. */
-  public boolean awaitShipping(Duration limit) {
-    NodeAdmin node = new NodeAdmin(node(expectedToRun().getFirst()));
-    return regions().size() == 1 || Polling.until(limit, node::seesStandbysCaughtUp);
-  }
-
   /** Large ones take longer than it waits, and the cluster serves meanwhile. */
   void awaitStandbys(String seenFrom) {
     if (regions().size() > 1 && !spec().settings().containsKey("store.postgres_url")) {

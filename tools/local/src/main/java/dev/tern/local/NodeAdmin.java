@@ -4,9 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.tern.core.access.Role;
 import dev.tern.core.directory.Standby;
-import dev.tern.core.store.ShippingProgress;
 import dev.tern.server.sight.ClusterOverview;
-import dev.tern.server.sight.ShippingLag;
 import dev.tern.server.sight.StandbySummary;
 import dev.tern.server.sight.StatusJson;
 import java.io.IOException;
@@ -61,25 +59,10 @@ record NodeAdmin(LocalNode node) {
 
   /** Whether, as far as it can see, no standby is being filled and no node waits for anything. */
   boolean seesStandbysSettled() {
-    return overview().filter(NodeAdmin::isSettled).isPresent();
-  }
-
-  /** Whether, besides, each standby has caught up, so that no spare is sent anything. */
-  boolean seesStandbysCaughtUp() {
-    return overview()
-        .filter(it -> isSettled(it) && it.regions().stream().allMatch(NodeAdmin::hasCaughtUp))
+    return fetch("/v1/cluster")
+        .map(json -> StatusJson.read(json, ClusterOverview.class))
+        .filter(NodeAdmin::isSettled)
         .isPresent();
-  }
-
-  private Optional<ClusterOverview> overview() {
-    return fetch("/v1/cluster").map(json -> StatusJson.read(json, ClusterOverview.class));
-  }
-
-  private static boolean hasCaughtUp(ClusterOverview.Region region) {
-    return region.standby().region() == null
-        || (region.report() instanceof ClusterOverview.Report report
-            && report.shipping() instanceof ShippingLag lag
-            && lag.state() == ShippingProgress.State.TO_STANDBY);
   }
 
   private static boolean isSettled(ClusterOverview cluster) {

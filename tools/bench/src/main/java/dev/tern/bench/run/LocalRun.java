@@ -53,7 +53,6 @@ import java.util.stream.Stream;
 /** Runs a workload on a fresh cluster on this machine, and leaves nothing behind. */
 public final class LocalRun {
   private static final Duration TIME_TO_CONNECT = Duration.ofSeconds(3);
-  private static final Duration TIME_TO_SHIP = Duration.ofMinutes(2);
   private static final List<String> EXHAUSTION =
       List.of("OutOfMemoryError", "No space left on device");
   private static final Pattern PORT_TAKEN =
@@ -137,7 +136,6 @@ public final class LocalRun {
         TimedRun drive = new TimedRun(world, roll, part, site, checker, say)) {
       ActorPreloader census = new ActorPreloader(world, roll, part, site, checker, say);
       load(census);
-      awaitShipping();
       Map<String, Long> wanBefore = wanBytes();
       RunClock clock =
           RunClock.startingAt(
@@ -195,18 +193,6 @@ public final class LocalRun {
               "loading grew the nodes' live heaps by %,d bytes a live actor, whose body has %,.0f on average",
               growth / Math.max(1, live.getCount()),
               live.getAverage()));
-      say.accept(notes.getLast());
-    }
-  }
-
-  /** Loading writes far faster than any workload, and than the links that were sized for one. */
-  private void awaitShipping() {
-    long startNanos = System.nanoTime();
-    boolean caughtUp = cluster.awaitShipping(TIME_TO_SHIP);
-    long tookS = Duration.ofNanos(System.nanoTime() - startNanos).toSeconds();
-    if (tookS > 0) {
-      String outcome = caughtUp ? "had caught up" : "were still behind";
-      notes.add("the standbys " + outcome + " " + tookS + " s after the loading");
       say.accept(notes.getLast());
     }
   }
