@@ -4,7 +4,7 @@ These are the bugs that were known in `675720e5` or `77c1a9ed`, and those that w
 Each page says how its bug showed, its cause, its fix and its test. [The known issues](../../README.md#known-issues) list those that are open,
 and [the results](../../docs/waits.md) say what the fixes cost.
 
-Of 637 bugs, 450 are fixed, 135 are partly fixed and 52 are open.
+Of 658 bugs, 486 are fixed, 129 are partly fixed and 43 are open.
 A bug counts as partly fixed if its page admits that any of it is left. The list is not complete: each area that was read closely gave more.
 
 A test class in the last column has a case that is marked `@ExpectedToFail` with the bug's id. `./tern bugs ID` runs [a script](../../tests/bugs/README.md) on real processes.
@@ -63,7 +63,7 @@ These are suspicions from reading, or places where nobody has looked.
 | [D4](D4-letters-of-one-run-and-state-of-another.md) | After an undo, an update's letters were of its first run and its state of its second. | fixed | |
 | [S1](S1-seed-of-another-region.md) | One address of another region in `store.seeds` made a region delete all its replicas. | fixed | |
 | [S2](S2-inherited-move.md) | One emptied disk lost a confirmed entry, if a new leader had inherited a move. | fixed | |
-| [D2](D2-actors-drew-the-same-numbers.md) | Updates of different actors drew the very same random numbers. | **partly fixed** | |
+| [D2](D2-actors-drew-the-same-numbers.md) | Updates of different actors drew the very same random numbers. | fixed | |
 | [D1](D1-old-node-writes-into-a-new-schema.md) | A node wrote into the PostgreSQL schema that had replaced its own. | fixed | |
 | [O2](O2-a-leave-strands-tasks.md) | A leave or a move left tasks half done for good. | fixed | |
 | [O120](O120-a-survivors-actor-was-created-afresh.md) | After a leaver's heir was lost and restored, actors of a surviving region were created afresh, and their state deleted. | fixed | |
@@ -134,7 +134,7 @@ These are suspicions from reading, or places where nobody has looked.
 
 | id | what happens | state | case, if it is open |
 | --- | --- | --- | --- |
-| [X1](X1-long-key-stops-commits.md) | One Track with a key of 70 KB stopped a host's commits until it was restarted. | **partly fixed** | |
+| [X1](X1-long-key-stops-commits.md) | One Track with a key of 70 KB stopped a host's commits until it was restarted. | fixed | |
 | [G2](G2-moves-overflow-the-stack.md) | A player's 2,000 moves killed the loop of every node, and the processes lived on. | fixed | |
 | [X13](X13-tracks-pin-copies.md) | Tracks kept copies awake outside every budget, until the node ended. | fixed | |
 | [X8](X8-tracks-flood-verdicts.md) | 7 KB of Tracks ended a node. | fixed | |
@@ -226,7 +226,7 @@ These are suspicions from reading, or places where nobody has looked.
 | [G110](G110-names-of-a-second-directory-were-granted-again.md) | After a second directory had given way, its actors lived twice. Their region now stops and claims their names, but until then another can create them anew. | **open** | |
 | [G150](G150-a-second-directory-was-never-told.md) | A second directory that shared no member with the true one never gave way. | fixed | |
 | [D23](D23-a-malformed-call-took-an-update-out-of-a-view.md) | A malformed call took an unsavable update out of a view, and the update was then confirmed. | fixed | |
-| [U19](U19-a-query-changed-the-state.md) | A query's change to the state was saved, or made regions differ at one version. | **partly fixed** | |
+| [U19](U19-a-query-changed-the-state.md) | A query's change to the state was saved, or made regions differ at one version. | fixed | |
 | [U40](U40-a-collection-that-changes-when-read.md) | A proved query changed a collection that changes when it is read. | fixed | |
 | [U122](U122-a-stored-predicate-passed-the-proof.md) | A proved query changed the state through a stored `Predicate` or `Consumer`. | fixed | |
 | [U162](U162-a-proved-query-called-an-imported-method.md) | A proved query changed the state through a static import. | fixed | |
@@ -242,7 +242,7 @@ These are suspicions from reading, or places where nobody has looked.
 | [U72](U72-a-closed-copy-took-a-tasks-update.md) | A task's update that a leaving region took in its last seconds could be applied twice. | fixed | |
 | [K10](K10-a-lost-region-goes-on-confirming.md) | A region that was declared lost, but was only cut off, went on confirming. | **partly fixed** | |
 | [G9](G9-an-unmodifiable-map-lost-its-order.md) | An unmodifiable view of an ordered map arrived in another order. | fixed | |
-| [W9](W9-values-changed-on-the-way.md) | Some values changed between the TypeScript client and an actor. | **partly fixed** | |
+| [W9](W9-values-changed-on-the-way.md) | Some values changed between the TypeScript client and an actor. | fixed | |
 | [W4](W4-socket-ignored-min-version.md) | A WebSocket took `minVersion`, and ignored it. | fixed | |
 | [W25](W25-overlapping-repeat-refused.md) | A repeat that overlapped its first call was `Refused`, though that call was in doubt. | fixed | |
 | [W22](W22-watch-given-a-value-that-was-not-read.md) | A TypeScript watch was given `undefined` for a value that its node could not read. | fixed | |
@@ -292,7 +292,7 @@ These are suspicions from reading, or places where nobody has looked.
 | [S163](S163-a-failed-scan-wedged-a-host.md) | With PostgreSQL, one failed scan as a shard opened stopped its host for good. | fixed | |
 | [E170](E170-a-huge-result-of-blocking-work.md) | A huge result of blocking work crashed its shard at every retry, and its task stayed half done. | fixed | |
 | [K41](K41-a-player-searches-for-good-draws.md) | A player could search for call ids that made `Context.random()` draw well. | fixed | |
-| [X9](X9-null-passed-the-interceptor.md) | A null name passed the sample's interceptor, and spoiled a guild. | **partly fixed** | |
+| [X9](X9-null-passed-the-interceptor.md) | A null name passed the sample's interceptor, and spoiled a guild. | fixed | |
 | [X2](X2-a-made-up-field-held-up-a-region.md) | One argument with a made-up field held up a region's updates of an actor for ten minutes. | fixed | |
 | [X11](X11-receipt-blocks-a-leave.md) | One made-up receipt kept a region from finishing its leave. | fixed | |
 | [X4](X4-large-updates-end-nodes.md) | Large updates stalled a region and ended its nodes. | **partly fixed** | |
@@ -354,7 +354,7 @@ These are suspicions from reading, or places where nobody has looked.
 | [S70](S70-a-client-outlives-an-old-store.md) | A Java client never found some shards again after its region's store had been put back. | fixed | |
 | [S66](S66-one-loss-was-counted-twice.md) | One accepted loss was counted twice. | fixed | |
 | [S85](S85-a-node-that-rejoined-was-taken-for-an-old-disk.md) | A node that had rejoined a group was taken for an old disk, and the group waited. | fixed | |
-| [S65](S65-an-unlisted-node-held-up-a-repair.md) | A node that nobody listed kept a dead member from being replaced. | **partly fixed** | |
+| [S65](S65-an-unlisted-node-held-up-a-repair.md) | A node that nobody listed kept a dead member from being replaced. | fixed | |
 | [S80](S80-a-directory-that-came-home-was-never-trusted.md) | A region whose replica of the directory had moved away was refused new plain names for good. | fixed | |
 | [O20](O20-a-slow-backup-never-ended.md) | A backup to a slow disk never ended. | fixed | |
 | [U11](U11-java-client-never-answered.md) | The Java client never answered after a null key, or an observer that threw. | fixed | |
@@ -379,7 +379,7 @@ These are suspicions from reading, or places where nobody has looked.
 | [X223](X223-a-rotation-listed-a-login-key.md) | A rotation could list a login service's key as an operator's. | **partly fixed** | |
 | [E222](E222-unfinished-tasks-had-no-bound.md) | A host's unfinished tasks had no bound. | fixed | |
 | [E221](E221-a-tasks-work-ended-node-after-node.md) | One task's blocking work ended one node after another. | **partly fixed** | |
-| [E300](E300-spinning-work-stalled-its-own-watch.md) | Blocking work that spun could stall the thread that makes it give way. | **partly fixed** | |
+| [E300](E300-spinning-work-stalled-its-own-watch.md) | Blocking work that spun could stall the thread that makes it give way. | fixed | |
 | [S660](S660-a-relay-request-hung-a-starting-node.md) | A node that was asked to relay while it started never finished starting. | fixed | `OpeningPortsTest` |
 | [S692](S692-an-erasure-stalled-after-an-election.md) | An erasure stalled if a new leader cut a replica's log back. | fixed | |
 | [S701](S701-a-power-cut-brought-an-erased-log-back.md) | A power cut could bring an erased log file back. | fixed | |
@@ -427,7 +427,7 @@ These are suspicions from reading, or places where nobody has looked.
 | [L60](L60-a-slow-store-was-taken-for-overload.md) | A sequencer's slow store was taken for overload, and updates were refused. | fixed | |
 | [L61](L61-a-tentative-answer-waits-for-a-slow-disk.md) | A tentative answer waited up to a second for a slow disk. It still does where no neighbour can hold it. | **partly fixed** | `ExceptionsAtCopiesTest` |
 | [L62](L62-each-copy-waits-after-a-move.md) | After a shard had moved, the first call to each copy waited for another region. At some copies it still does. | **partly fixed** | `StoreAwayTest` |
-| [L63](L63-the-hot-lobby-refuses-millions.md) | The hot lobby refused millions of updates that it used to take. | **partly fixed** | |
+| [L63](L63-the-hot-lobby-refuses-millions.md) | The hot lobby refused millions of updates that it used to take. | fixed | |
 | [M16](M16-a-view-shows-a-rejected-update.md) | A view showed an update as tentative whose caller had been told its verdict. | fixed | |
 | [M17](M17-a-stopped-update-is-left-out.md) | An update that was stopped once was accepted, and left out of the view. | **partly fixed** | |
 | [K18](K18-a-resent-update-changes-its-place.md) | An HTTP update that is lost and sent again changes its place. That is still so if no other host remembers it. | **partly fixed** | `UnjournaledKeyTest` |
@@ -436,7 +436,7 @@ These are suspicions from reading, or places where nobody has looked.
 | [M37](M37-a-backlog-outruns-the-next-delivery.md) | After a partition, a backlog was rejected if its letters were for a receiver that had been failing. | fixed | |
 | [M19](M19-a-receipt-goes-back-to-tentative.md) | A receipt said `tentative` after `confirmed`. | fixed | |
 | [P-6](P-6-a-replaced-host-says-tentative.md) | A replaced host said `tentative` of a receipt whose verdict its region had given. | fixed | |
-| [M20](M20-a-long-absence-loses-the-verdict.md) | A client that was away for 20 minutes never heard its verdict. | fixed | |
+| [M20](M20-a-long-absence-loses-the-verdict.md) | A client that was away for 20 minutes never heard its verdict. | **partly fixed** | |
 | [M71](M71-a-stopped-decoding-bans-a-query.md) | A stopped decoding was held against a query, and its ban ended a watch. | fixed | |
 | [M7](M7-a-watch-falls-silent-after-a-leave.md) | A watch in a region that had left fell silent. | fixed | |
 | [E131](E131-a-slow-task-cut-off-its-caller.md) | A task with no key stopped half-way if a task that it called took over 1.5 s. | fixed | |
@@ -472,7 +472,7 @@ These are suspicions from reading, or places where nobody has looked.
 | [X221](X221-a-local-cluster-mistook-what-was-lost.md) | A local cluster took a namesake for the lost region, and upgraded the lost one. | fixed | |
 | [X224](X224-lose-did-not-wait-for-a-survivor.md) | `tern lose` did not wait for a survivor that was restarting. | fixed | |
 | [U225](U225-a-new-clusters-own-disks-were-refused.md) | A new cluster's own disks were refused. | fixed | |
-| [U222](U222-a-journal-with-large-results-could-not-be-restored.md) | A journal with large results could not be restored. | **partly fixed** | |
+| [U222](U222-a-journal-with-large-results-could-not-be-restored.md) | A journal with large results could not be restored. | fixed | |
 | [E223](E223-a-task-that-could-not-end-was-not-listed.md) | A task whose receiver had forgotten its update was not listed. | fixed | |
 | [S220](S220-a-new-region-waited-for-an-absent-one.md) | A region of several store groups that joined while another was away refused most of its actors. | fixed | |
 | [S222](S222-quick-restarts-beside-a-database.md) | Beside PostgreSQL, quick restarts in turn could make a region wait for an absent one. | fixed | |
@@ -658,7 +658,7 @@ These are suspicions from reading, or places where nobody has looked.
 | [X1203](X1203-a-replaced-daily-reminder-fires-twice.md) | A daily reminder that was replaced, and not cancelled, still fired twice. | fixed |
 | [C902](C902-cut-off-player-stays-present.md) | A player whose link went silent stayed present, behind a proxy for good. | **partly fixed** |
 | [C2101](C2101-a-slow-watcher-is-made-to-leave.md) | A slow watcher was made to leave and join again. | **partly fixed** |
-| [C2104](C2104-a-third-frozen-node-makes-players-leave.md) | A third frozen node makes players leave. | **open** |
+| [C2104](C2104-a-third-frozen-node-makes-players-leave.md) | A third frozen node makes players leave. | fixed |
 | [E902](E902-a-change-of-types-stranded-a-task.md) | A change of types that needs nothing stranded the tasks under way. | **partly fixed** |
 | [E908](E908-an-observer-was-taken-for-a-handler.md) | A failure that a task did not catch ended it half done. | **partly fixed** |
 | [E912](E912-a-handler-that-tern-cannot-see.md) | Beside a branch that has failed, a handler on one of the JDK's futures was misread. | **partly fixed** |
@@ -679,7 +679,7 @@ These are suspicions from reading, or places where nobody has looked.
 | [KN13](KN13-a-flood-makes-bystanders-up-to-4-s.md) | A flood makes bystanders up to 4 s late before rate limits act. | **open** |
 | [KN14](KN14-a-player-within-his-rate-can-fill-disks.md) | A player within his rate can fill disks and watch budgets. | **open** |
 | [KN15](KN15-with-a-zone-down-a-second-machine-that.md) | With a zone down, a second machine that loses its power or its disk, or a restart of both survivors, stops the region, tentative calls too, until the zone is back or `tern gone` is given. | **open** |
-| [KN16](KN16-allof-hangs-the-java-client.md) | A wait through `allOf` on its own thread hangs the Java client. | **partly fixed** |
+| [KN16](KN16-allof-hangs-the-java-client.md) | A wait through `allOf` on its own thread hangs the Java client. | fixed |
 | [KN17](KN17-under-a-hot-actors-socket-players-a-starved.md) | Under a hot actor's socket players, a starved node's heap rose from 226 to 648 MB and its holder was not found. | **open** |
 | [KN18](KN18-a-letter-whose-receiver-stays-out-of-reach.md) | A letter whose receiver stays out of reach is retried for ever and keeps its sender awake. | **open** |
 | [KN19](KN19-the-target-load-has-never-met-its-deadlines.md) | The target load has never met its deadlines: neither workload has passed at full size, the peak at a tenth passed two runs of three. | **open** |
@@ -707,27 +707,46 @@ These are suspicions from reading, or places where nobody has looked.
 | [M2101](M2101-a-large-copy-refuses-all-through-a-partition.md) | After a failover in a partition, a large actor refused every call. | **partly fixed** |
 | [O909b](O909b-a-saved-event-number-is-not-checked.md) | An event's number that a program has saved is not checked after a restore. | **open** |
 | [O2004](O2004-a-region-without-its-lease-cannot-be-backed-up.md) | A region whose lease has run out cannot be backed up while it runs. | **partly fixed** |
-| [R912](R912-marked-shared-updates-never-get-a-verdict.md) | After `tern standby off`, a pending update of a marked multi-instance class was applied but never got its verdict. | **partly fixed** |
+| [R912](R912-marked-shared-updates-never-get-a-verdict.md) | After `tern standby off`, a pending update of a marked multi-instance class was applied but never got its verdict. | fixed |
 | [R1001](R1001-a-promoted-region-cannot-be-lost-alone.md) | A promoted region cannot be declared lost while its holder runs. | **open** |
 | [R2101](R2101-an-erased-key-could-be-used-again.md) | The key of an erased actor could be used again after a restore. | **partly fixed** |
-| [R2102](R2102-a-standby-out-of-reach-cannot-leave.md) | With three regions, a standby that its region cannot reach cannot leave. | **open** |
-| [S901](S901-a-disk-that-was-full-waits-for-an-absent-member.md) | With one node down, a disk that is full for a few seconds stops the region until that node is back. | **open** |
-| [S902](S902-a-clean-stop-on-a-full-disk-drops-the-record.md) | With one node down, a node that is stopped cleanly on a full disk drops its record, and the region stays out after its start. | **open** |
-| [S903](S903-a-member-that-missed-two-restarts-waits.md) | A member that was paused through two restarts of another cannot make a majority with it. | **open** |
+| [R2102](R2102-a-standby-out-of-reach-cannot-leave.md) | With three regions, a standby that its region cannot reach cannot leave. | fixed |
+| [S901](S901-a-disk-that-was-full-waits-for-an-absent-member.md) | With one node down, a disk that is full for a few seconds stops the region until that node is back. | fixed |
+| [S902](S902-a-clean-stop-on-a-full-disk-drops-the-record.md) | With one node down, a node that is stopped cleanly on a full disk drops its record, and the region stays out after its start. | fixed |
+| [S903](S903-a-member-that-missed-two-restarts-waits.md) | A member that was paused through two restarts of another cannot make a majority with it. | fixed |
 | [T1001](T1001-two-tests-failed-once-on-saturated-cores.md) | Two tests failed once on saturated cores. | **partly fixed** |
 | [T2001](T2001-tests-that-failed-in-an-overloaded-run.md) | Two more checks failed in an overloaded run. | **partly fixed** |
-| [T2002](T2002-calls-fail-in-the-peaks-faults.md) | Calls fail, and wait for up to 7 s, in the peak's faults. | **open** |
-| [U2003](U2003-a-task-that-became-an-update-paid-twice.md) | Once a task had become an update, a retry under its key paid twice. | **partly fixed** |
+| [T2002](T2002-calls-fail-in-the-peaks-faults.md) | Calls fail, and wait for up to 7 s, in the peak's faults. | **partly fixed** |
+| [U2003](U2003-a-task-that-became-an-update-paid-twice.md) | Once a task had become an update, a retry under its key paid twice. | fixed |
 | [U2008](U2008-going-back-froze-actors.md) | Going back froze actors whose new field shares an object. | **partly fixed** |
 | [U2009](U2009-a-shorter-expiry-deleted-an-idle-actor.md) | An expiry that was added again, or shortened again, deleted actors that had had no update. | **partly fixed** |
-| [V1003](V1003-two-small-files-missing-on-one-disk-stop-a-region.md) | Two small files missing on one disk stop a region. | **open** |
+| [V1003](V1003-two-small-files-missing-on-one-disk-stop-a-region.md) | Two small files missing on one disk stop a region. | fixed |
 | [WC1](WC1-checks-that-were-loosened.md) | Several checks were loosened. | **open** |
 | [WD5](WD5-follow-can-skip-a-batch.md) | `tern follow --cursor-file` can skip a batch for good. | **partly fixed** |
-| [WD7](WD7-rules-do-not-judge-a-trades-other-actors.md) | Access rules do not judge a trade's other actors. | **open** |
+| [WD7](WD7-rules-do-not-judge-a-trades-other-actors.md) | Access rules do not judge a trade's other actors. | fixed |
 | [WD10](WD10-a-skipped-migration-drops-a-value.md) | A cluster that skips a migrating build loses the old value. | **partly fixed** |
 | [WD11](WD11-a-restore-brings-erased-actors-back.md) | A restore brings erased actors back. | **partly fixed** |
 | [WD12](WD12-harms-that-only-a-note-guards-against.md) | Some harms are guarded against only by a note in the manual. | **partly fixed** |
-| [X1001](X1001-trouble-that-is-still-unbounded.md) | Some of an actor's trouble is still unbounded. | **open** |
+| [X1001](X1001-trouble-that-is-still-unbounded.md) | Some of an actor's trouble is still unbounded. | **partly fixed** |
+| [C12](C12-a-retry-of-all-letters-could-pay-twice.md) | A retry of all dead letters could pay twice. | fixed |
+| [C3001](C3001-a-players-own-receipt-was-someone-elses.md) | A player's own receipt was called someone else's. | fixed |
+| [C3002](C3002-a-change-of-subject-paid-twice.md) | A change of subject went unnoticed, and a call was applied twice. | fixed |
+| [C3003](C3003-a-follower-kept-events-that-were-taken-back.md) | A follower kept events that had been taken back. | **partly fixed** |
+| [C3005](C3005-csharp-rounded-a-widened-float.md) | A shipped C# game rounded a float that had been widened. | fixed |
+| [E3101, E3104](E3101-finer-guesses-at-a-refund-were-wrong.md) | Finer guesses at a refund ended a task half done, and held a refund back. | fixed |
+| [E3102](E3102-a-woven-test-of-a-type-threw.md) | A handler that refunds every failure never refunded. | fixed |
+| [E3103](E3103-work-that-kept-little-was-stopped.md) | Blocking work that kept little was stopped for memory. | fixed |
+| [O3001](O3001-a-second-new-cluster-brought-an-erased-actor-back.md) | A second new cluster brought an erased actor back. | **partly fixed** |
+| [O3002](O3002-restore-actor-tore-a-trade-after-a-promotion.md) | `restore-actor` tore a trade after a promotion. | fixed |
+| [O3003](O3003-a-promotion-took-an-emptied-spare-for-whole.md) | A promotion took an emptied spare for whole, and gave up the old site. | fixed |
+| [O3004](O3004-a-second-restore-emptied-an-actor.md) | A second restore emptied an actor that its backup held. | fixed |
+| [O3005](O3005-erase-missed-a-backup-taken-while-it-waited.md) | `erase --backups` missed a backup that was taken while it waited. | fixed |
+| [O3006](O3006-on-postgresql-erase-marked-no-backup.md) | On PostgreSQL, `erase --backups` marked no backup. | fixed |
+| [O3007](O3007-a-leave-dropped-the-records-of-erasures.md) | A leave dropped the records of erasures. | **partly fixed** |
+| [P-15](P-15-a-cold-read-waits-twice-as-a-store-stalls.md) | As a store stalled, the first read of an actor was refused. | fixed |
+| [R3101](R3101-another-clusters-erasure-deleted-an-actor.md) | Another cluster's erasure deleted a living actor. | fixed |
+| [R3102](R3102-an-inherited-erasure-deleted-a-later-actor.md) | An inherited erasure deleted an actor that was created later. | fixed |
+| [R3103](R3103-a-restore-killed-reminders-that-were-not-due.md) | A restore set aside reminders that could not have fired. | fixed |
 
 ## Other names of the same bugs
 
