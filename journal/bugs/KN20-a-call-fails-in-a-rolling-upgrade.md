@@ -28,6 +28,9 @@ The TypeScript and C# clients do. Only a client that keeps its socket busy for 2
 **Left**
 
 - When a drained node exits, shards that are still on their way wait up to 750 ms for a lease that it no longer uses, and 300 ms for its answer about journals. Those were the two slow calls above.
+- With standbys, tasks with steps abroad run out of time ([P-17](P-17-standbys-make-a-task-run-out-of-time.md)).
+- In one of the nine stops of P-17's run with standbys, plain reads and updates failed too. Some calls to the node's region, made within 0.5 s of its turning unready, waited for 1.4 s or more.
+  That node led its region's store and two guest stores, and had yet to hand those over. The cores were 84 to 88% busy. The cause is not known, and no test shows it.
 - On cores that are starved, any call can still run out of time ([L9](L9-late-answers-at-a-restart-and-in-a-flood.md)). `UpgradeIT` failed twice in two runs, before this fix, on two cores that it shared with two spinning processes.
 
 **Test** `UpgradeIT`, unchanged, and `CallRehearsalTest`. For sockets, `ManySocketsTest#andItServesACallThatComesBeforeItHasSaidSo`, the case after it, and "a call waits for the next node…" in each client.
