@@ -14,12 +14,12 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 
 The README lists every open bug. In this order:
 
-1. **Two regressions, T2002 and R2102. Then nodes that end, and regions that stop:** S901 to S903, V1003, KN15, E221, E91, T1, L23, E19, KN16 to KN18, X4 and X1001. None is begun.
-2. **Losses and wrong answers for which no fix has been built:** C2104, WD7, KN5, U222, S181, O160, D200, D203, E160, W60, W8, L63, KN8, E92, K11 and the rest of U2003.
-3. **Tasks:** what is left of E908, E912, E1102, E1107 and E1109. E1102 is worse than in `77c1a9ed`.
-4. **The check of the promises,** which has not run with standbys on or without R5.d's excuse. Then the loosened checks (WC1).
-5. **Tests that have failed now and then:** `SocketTest` (L9), `DirectoryIT` (T1001), and the quick audit and `EmptyDisksIT` (T2001).
-6. **Refusals:** M12, M11, M74, M34, KN31, L40, O2004 and R1001.
+1. **Worse than in `77c1a9ed`:** T2002 and P-17, which came with standbys as the default, E1102, and the rests of M2101 and C2101.
+2. **The check of the promises, whole and on quiet cores.** [Run 16](../../tests/promises/RESULTS.md) had 21 of its 30 scenarios. `upgrade` broke R60, and `backup`, `spared`, `clients` and `regions` broke lines of service on saturated cores, which were not traced. We expect 20 minutes in four lanes of eight cores.
+3. **Losses and wrong answers for which no fix has been tried:** KN5, D640, O909b, KN9 and K11. The pages of D200, D203, KN8, E92, E160 and E180 argue that none is possible. Attempts at E908, E151, O3001 and O3007 did harm, and were undone.
+4. **Nodes that end, and hangs:** attempts at X4 and the rest of E221 failed. E91, T1, E23, S880, KN17, L23, E19, KN18, L1 and L5 have had none since the release.
+5. **Refusals:** M12, KN31, L40, M11, M74, M34, O2004 and R1001. None is begun.
+6. **Tests that have failed now and then:** `SocketTest` (L9), `DirectoryIT` (T1001), and the quick audit and `EmptyDisksIT` (T2001). Then the loosened checks (WC1).
 
 ### Not tried
 
@@ -35,25 +35,33 @@ These are suspicions from reading, or places where nobody has looked.
 - The feed never gives an `error` row again.
 - No verdict may come at all while syncs take 1.5 s. Contested moves may starve an actor's calls.
 - A store-only holder has no host to report a promoted guest's stuck run.
-- Damaged backups and `--verify`; a wiped guest disk; exports and numbered keys beside promotions; more than 256 builds.
-- Load on a secured cluster; the C# client in deploys; dozing hosts.
+- `StorelessCopy.serveWaiting` shows a state before a neighbour has it if a call is short of time, and `ShownStates` forgets versions beyond 8 MiB. Either might take a view back.
+- After a kill with no reboot, the record in `/dev/shm` shows that a disk has gone back, but is ignored if all members answer. It could narrow S7.
+- Six `latest` reads just after a promotion were two updates behind, probably by KN3.
+- A query that the load shedder gives up is in doubt, and is told to retry with its key.
+- After a promotion onto a leaver, `tern status` says that a standby "in null" is behind.
+- 2,000 large senders on a node of 256 MiB drained at only 35 letters a second.
+- Damaged backups and `--verify`; exports beside promotions; more than 256 builds; the console; whether hosts doze; any run of over 29 minutes.
 
 ### Not run
 
-- `./tern promises`, the whole audit and `./tern mutate`, on any code since `77c1a9ed`. No planted bug covers `ToldFailures`.
+- A whole `./tern promises`, the whole audit and the whole of `./tern mutate`, on any code since `77c1a9ed`. No planted bug covers `ToldFailures`.
 - The controls of the fixed bugs' scripts, after their fixes. Most scripts in `tests/bugs` last ran on `77c1a9ed`.
 - These fixes were only read by someone else, and not attacked on real processes: R901, R904, R906, R908 to R911, R1101 to R1105, O904, O906, O912 to O914, O1002, O1006, D906 to D909, D911, C901, V1002, X901, X903, X906, M902, M903, A902, C1005, K901, K904, KN20, M121, U909, U2012, E905, E1109, V2001 to V2003, WD4, WD8, WD11, WD12, KN7, O2002, O2003, X902, X905, A903 and K221. The standbys' succession had one run.
 - Nobody but their authors has tried these: U910, A904 to A906, C906, E1105, E1106, E1108, O910, O2001, O2004 to O2007, W901, standbys that come on in an upgrade, and every fix of a bug whose number is 2101 or more.
+- These later fixes were at most read by someone else: KN16, W60, U2003, E5, E912, E300, WD7, X9, C2104, C3001 to C3005, D2, W9, L63, U19, T1001 and P-15. KN16, W60, U2003, E5 and E912 have not run on real nodes.
+- The tests of C3001 to C3005, W9, D160, O3006, E3101 to E3103 and R3101 were not seen to fail without their fixes. R3102 and R3103 have no test. The scripts of C3002, O3005 and O3006 were not run again.
+- `SocketThrottleTest` now demands that a socket's calls wait only once 512 KiB of answers have piled up, as C2101's fix needs.
 - Several scripts can no longer tell, since Tern now refuses or waits where it answered wrongly: those of U2001, U2003, U2006, V2004, X909 and E911. A copy of the last that counts a waiting call passes, and is less strict. Any that promotes a region needs `--accept-unshipped-loss` or `--accept-data-loss`.
 - Many new tests were not seen to fail without their fixes: those of restores and erasures, `EarlierBuildTest`, `FollowIT`, `SocketPulseTest`, and most of the clients'.
 - No test opens a presence lease of disk format 6. `TernCallsFailing` and `TernCertificateExpiring` have not been evaluated by Prometheus.
 - The figures in `docs/results.md` are without standbys. The bench's players do not ping as often as the clients now do.
 - 1,200 fresh seeds passed on `07f80335`. On earlier code, `--kind standbys --seed 358470403496` failed as T702 did, and was not traced.
 - No whole run of the tests has used the runner's present sizes.
-- `OwnedActor` still has two jobs. `RollbackDetector`, `ShardMeta` and `OwnershipRecord` are over 550 lines too, and were not examined for a split.
+- `OwnedActor` still has two jobs. `ShardMeta` and `OwnershipRecord` are over 550 lines too, and were not examined for a split.
 - Many pages give no cost for their fix. Only [the sum](../cost-of-format-7.md) was measured.
 - The loosened tests of WC11 have not been put back. Two promises are narrower than they were: a locked trader can hold up its shard's feed (D903), and there is no way back across a dropped field (U2001).
-- Most bugs that are known only from reading have no test that is expected to fail. Nor have the remainders of C902, U2009, X10, E1102, KN7 and R2101.
+- Most bugs that are known only from reading have no test that is expected to fail. Nor have the remainders of L61, L62, X4, X15, U2009, X10, KN7 and R2101.
 
 ## 1. Lost data and wrong answers from one mistake or one fault
 
@@ -750,7 +758,7 @@ These are suspicions from reading, or places where nobody has looked.
 
 ## Other names of the same bugs
 
-P-1 to P-16 are the findings of [the check of the promises](../../tests/promises/RESULTS.md). An id with K is a defect that the documents already admitted.
+P-1 to P-17 are the findings of [the check of the promises](../../tests/promises/RESULTS.md). An id with K is a defect that the documents already admitted.
 
 | id | is |
 | --- | --- |
