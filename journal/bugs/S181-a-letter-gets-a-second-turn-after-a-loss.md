@@ -25,3 +25,5 @@ To set aside their reminders too killed ones that could not have fired (R3103), 
 `DoubtfulEffectsTest#norDoesAReceiverThatWentBackTooPassItOnAgain` failed before.
 
 **Left** An update that a restore undid is taken for new if a client, a survivor's journal or a survivor's unacknowledged letter brings it again. Nothing tells it from one that waited out the loss, and to set aside the letters of all those would stop far more than it saves.
+
+**Test of what is left** `DoubtfulEffectsTest#norOneThatASurvivorsUnacknowledgedLetterReachesAgain` is marked as expected to fail.

@@ -33,3 +33,5 @@ Shipping less than the whole log would make that rarer, and was not tried.
 **Cost** While a gate holds for over a second, an overloaded actor's backlog may grow older by up to 16 s before it is slowed. A call without a hint can be refused once more if its actor has just moved.
 
 **Test** `SlowShippingTest`, whose four cases failed before.
+
+**Test of what is left** `SlowShippingTest#norDoesAVerdictFromAbroad` is marked as expected to fail.
