@@ -33,7 +33,7 @@ final class StoreProbe {
   private int unanswered;
   private boolean anyFailed;
 
-  /** Whether the last round that ended was saved, but late. */
+  /** Whether the last round that ended was saved late, but within the longer patience. */
   private boolean slow;
 
   StoreProbe(Loop loop, Store store) {
@@ -43,7 +43,7 @@ final class StoreProbe {
 
   CompletableFuture<Boolean> answers() {
     if (round != null && (unanswered > 0 || loop.millis() - beganAtMs < FRESH_MS)) {
-      boolean hangs = unanswered > 0 && loop.millis() - beganAtMs > SLOW_PATIENCE_MS;
+      boolean hangs = unanswered > 0 && isOverdue();
       return hangs ? CompletableFuture.completedFuture(false) : round;
     }
     CompletableFuture<Boolean> fresh = new CompletableFuture<>();
@@ -56,6 +56,10 @@ final class StoreProbe {
     }
     loop.scheduleMs(PATIENCE_MS, () -> fresh.complete(slow && !anyFailed));
     return fresh;
+  }
+
+  private boolean isOverdue() {
+    return loop.millis() - beganAtMs > SLOW_PATIENCE_MS;
   }
 
   /** No shard has the epoch of this batch, so the store answers that it is stale. */
@@ -71,7 +75,7 @@ final class StoreProbe {
           if (!(result instanceof Result.Ok) && !outcome.isDone()) {
             loop.scheduleMs(RETRY_MS, () -> check(group, outcome));
           } else if (--unanswered == 0) {
-            slow = !outcome.complete(true) && !anyFailed;
+            slow = !outcome.complete(true) && !anyFailed && !isOverdue();
           }
         });
   }

@@ -38,6 +38,17 @@ final class StoreProbeTest {
   }
 
   @Test
+  void oneThatIsTooSlowIsUnreadyHoweverSeldomItIsAsked() {
+    commitMs = 9500;
+    for (int asked = 0; asked < 3; asked++) {
+      assertThat(isReadyAfterMs(20_000)).isFalse();
+    }
+
+    commitMs = 5;
+    assertThat(isReadyAfterMs(20_000)).isTrue();
+  }
+
+  @Test
   void oneThatWasQuickIsUnreadyAtTheFirstAsking() {
     assertThat(isReadyAfterMs(0)).isTrue();
 
