@@ -41,6 +41,7 @@ These are suspicions from reading, or places where nobody has looked.
 - A query that the load shedder gives up is in doubt, and is told to retry with its key.
 - After a promotion onto a leaver, `tern status` says that a standby "in null" is behind.
 - 2,000 large senders on a node of 256 MiB drained at only 35 letters a second.
+- Any restore makes `restore-actor` refuse every trader of an earlier backup. An erasure that an heir inherits may overwrite a later one.
 - Damaged backups and `--verify`; exports beside promotions; more than 256 builds; the console; whether hosts doze; any run of over 29 minutes.
 
 ### Not run
@@ -49,7 +50,7 @@ These are suspicions from reading, or places where nobody has looked.
 - The controls of the fixed bugs' scripts, after their fixes. Most scripts in `tests/bugs` last ran on `77c1a9ed`.
 - These fixes were only read by someone else, and not attacked on real processes: R901, R904, R906, R908 to R911, R1101 to R1105, O904, O906, O912 to O914, O1002, O1006, D906 to D909, D911, C901, V1002, X901, X903, X906, M902, M903, A902, C1005, K901, K904, KN20, M121, U909, U2012, E905, E1109, V2001 to V2003, WD4, WD8, WD11, WD12, KN7, O2002, O2003, X902, X905, A903 and K221. The standbys' succession had one run.
 - Nobody but their authors has tried these: U910, A904 to A906, C906, E1105, E1106, E1108, O910, O2001, O2004 to O2007, W901, standbys that come on in an upgrade, and every fix of a bug whose number is 2101 or more.
-- These later fixes were at most read by someone else: KN16, W60, U2003, E5, E912, E300, WD7, X9, C2104, C3001 to C3005, D2, W9, L63, U19, T1001 and P-15. KN16, W60, U2003, E5 and E912 have not run on real nodes.
+- These later fixes were at most read by someone else: KN16, W60, U2003, E5, E912, E300, WD7, X9, C2104, C3001 to C3005, D2, W9, L63, U19, T1001 and P-18, as were U222, R912, M3, O3003 and D160. KN16, W60, U2003, E5 and E912 have not run on real nodes.
 - The tests of C3001 to C3005, W9, D160, O3006, E3101 to E3103 and R3101 were not seen to fail without their fixes. R3102 and R3103 have no test. The scripts of C3002, O3005 and O3006 were not run again.
 - `SocketThrottleTest` now demands that a socket's calls wait only once 512 KiB of answers have piled up, as C2101's fix needs.
 - Several scripts can no longer tell, since Tern now refuses or waits where it answered wrongly: those of U2001, U2003, U2006, V2004, X909 and E911. A copy of the last that counts a waiting call passes, and is less strict. Any that promotes a region needs `--accept-unshipped-loss` or `--accept-data-loss`.
@@ -751,14 +752,14 @@ These are suspicions from reading, or places where nobody has looked.
 | [O3005](O3005-erase-missed-a-backup-taken-while-it-waited.md) | `erase --backups` missed a backup that was taken while it waited. | fixed |
 | [O3006](O3006-on-postgresql-erase-marked-no-backup.md) | On PostgreSQL, `erase --backups` marked no backup. | fixed |
 | [O3007](O3007-a-leave-dropped-the-records-of-erasures.md) | A leave dropped the records of erasures. | **partly fixed** |
-| [P-15](P-15-a-cold-read-waits-twice-as-a-store-stalls.md) | As a store stalled, the first read of an actor was refused. | fixed |
+| [P-18](P-18-a-cold-read-waits-twice-as-a-store-stalls.md) | As a store stalled, the first read of an actor was refused. | fixed |
 | [R3101](R3101-another-clusters-erasure-deleted-an-actor.md) | Another cluster's erasure deleted a living actor. | fixed |
 | [R3102](R3102-an-inherited-erasure-deleted-a-later-actor.md) | An inherited erasure deleted an actor that was created later. | fixed |
 | [R3103](R3103-a-restore-killed-reminders-that-were-not-due.md) | A restore set aside reminders that could not have fired. | fixed |
 
 ## Other names of the same bugs
 
-P-1 to P-17 are the findings of [the check of the promises](../../tests/promises/RESULTS.md). An id with K is a defect that the documents already admitted.
+P-1 to P-18 are the findings of [the check of the promises](../../tests/promises/RESULTS.md). An id with K is a defect that the documents already admitted.
 
 | id | is |
 | --- | --- |

@@ -1,4 +1,4 @@
-# P-15. As a store stalled, the first read of an actor was refused
+# P-18. As a store stalled, the first read of an actor was refused
 
 **Fixed.**
 
