@@ -81,7 +81,8 @@ public final class StoreNode {
     }
     LocalReplicas holdings = new LocalReplicas(folder, loop, network, settings, platform, identity);
     PlacementAgent steward =
-        new PlacementAgent(loop, network, settings, holdings, platform.workers());
+        new PlacementAgent(
+            loop, network, settings.withSeeds(identity.seeds()), holdings, platform.workers());
     ShippingService shipping =
         new ShippingService(loop, folder, holdings, platform.workers(), settings.groups());
     var _ = standby.thenAcceptAsync(shipping::start, loop::execute);
@@ -157,10 +158,10 @@ public final class StoreNode {
     return false;
   }
 
-  /** The members of group 0 as far as this node knows, or none if it has no store yet. */
+  /** The members of group 0 as far as this node knows, or none if it cannot tell yet. */
   public CompletableFuture<List<Address>> firstGroup() {
     return CompletableFuture.supplyAsync(
-        () -> running instanceof Running now ? now.holdings().summary().members() : List.of(),
+        () -> running instanceof Running now ? now.holdings().firstGroup() : List.of(),
         loop::execute);
   }
 

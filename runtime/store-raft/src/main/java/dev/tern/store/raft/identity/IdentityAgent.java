@@ -178,6 +178,11 @@ public final class IdentityAgent {
         });
   }
 
+  /** On the loop: the seeds that were named last. */
+  public List<Address> seeds() {
+    return seeds;
+  }
+
   /** On the loop: whether this node would ask the other at a restart, whatever its disk held. */
   public boolean isListed(Address node) {
     return listed().anyMatch(node::equals);

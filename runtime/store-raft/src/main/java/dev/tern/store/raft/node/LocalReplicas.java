@@ -232,6 +232,13 @@ public final class LocalReplicas implements ReplicaOwner {
         informed ? List.copyOf(known.values()) : List.of());
   }
 
+  /** An emptied founder knows only of the founding, so it is alone only once it has caught up. */
+  public List<Address> firstGroup() {
+    boolean caughtUp = held.get(0) instanceof LocalReplica first && first.replica().caughtUp();
+    List<Address> members = summary().members();
+    return caughtUp || !members.equals(List.of(self)) ? members : List.of();
+  }
+
   @Override
   public List<Address> mayHold(String group) {
     return identity.mayHold(numberOf(group).orElseThrow());
