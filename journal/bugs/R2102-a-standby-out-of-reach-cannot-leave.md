@@ -13,4 +13,6 @@ The succession then runs as ever, and the region can be promoted throughout.
 
 **Cost** Two bytes in a ping, and a new message, both in wire format 7.
 
+The new field took an idle coordinator past the bytes that `GrowthTest` allows, so a ping now writes its two times with as few bytes as they need.
+
 **Test** `SuccessionTest#aStandbyThatItsRegionCannotReachCanLeave` and `#andItServesUntilItsSuccessorIsFilled`. `EffectsIT` is again as in `77c1a9ed`.

@@ -320,8 +320,8 @@ sealed interface ClusterMessage extends Message {
           in.readEnum(Kind.values()),
           ViewVersion.read(in),
           ViewUpdate.read(in),
-          in.readLong(),
-          in.readLong(),
+          in.readVarLong(),
+          in.readVarLong(),
           in.readVarInt(),
           in.readVarInt(),
           BitSet.valueOf(in.readBytes()),
@@ -333,7 +333,7 @@ sealed interface ClusterMessage extends Message {
       from.write(out.writeByte(4));
       known.write(out.writeVarLong(region).writeByte(kind.ordinal()));
       news.write(out);
-      out.writeLong(sentMs).writeLong(echoedMs).writeVarLong(heldMs).writeVarLong(newsHeldMs);
+      out.writeVarLong(sentMs).writeVarLong(echoedMs).writeVarLong(heldMs).writeVarLong(newsHeldMs);
       out.writeBytes(hears.toByteArray());
       ClockReading.write(clock, out);
     }
