@@ -13,4 +13,4 @@ So the first to restart is not admitted, and is no witness for the second.
 **Fix** None has been tried. A closed replica still hears who runs at each address, so it could testify. That changes the answer's format, and [the argument for safety](../last-run.md)
 would have to cover a witness whose list of terms cannot be compared.
 
-**Test** None yet. It belongs in `AbsentMemberTest`.
+**Test** `AbsentMemberTest#theTwoGoOnAfterTheirFullDisksAreMendedByRestartsInTurn` is expected to fail.

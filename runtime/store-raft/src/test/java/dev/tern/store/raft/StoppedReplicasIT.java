@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.store.raft.StoreSettings.Node;
+import dev.tern.store.raft.group.ReplicaHealth;
 import dev.tern.store.raft.group.log.DurableFolders;
 import dev.tern.store.raft.identity.StoreIdentity;
 import dev.tern.store.raft.node.StoppedReplicas;
@@ -13,6 +14,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -40,6 +42,7 @@ class StoppedReplicasIT {
       owner.write(30, 100);
       owner.write(laterWrites, 50_000);
       founders.forEach(node -> owner.verify(rig.callerBeside(node)));
+      rig.eventually("every replica apply the whole log", () -> haveAppliedAll(rig, founders));
       founders.forEach(rig::stop);
       for (Node node : founders) {
         damage(rig.folder(node).resolve(GROUP).resolve("log"), "17" + ".".repeat(100));
@@ -51,6 +54,14 @@ class StoppedReplicasIT {
         owner.verify(left);
       }
     }
+  }
+
+  /** A read beside a replica that is behind is served by another, and so does not show this. */
+  private static boolean haveAppliedAll(Rig rig, List<Node> nodes) {
+    List<ReplicaHealth> all =
+        nodes.stream().flatMap(it -> Stream.ofNullable(rig.store(it).health().get(GROUP))).toList();
+    long last = all.stream().mapToLong(ReplicaHealth::lastLogIndex).max().orElse(0);
+    return all.stream().filter(it -> it.appliedIndex() == last).count() == nodes.size();
   }
 
   static StoppedReplicas read(Rig rig, List<Node> stopped, Consumer<String> progress)

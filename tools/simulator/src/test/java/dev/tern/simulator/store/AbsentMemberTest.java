@@ -230,6 +230,23 @@ final class AbsentMemberTest {
         });
   }
 
+  @Test
+  @ExpectedToFail("S3101")
+  void theTwoGoOnAfterTheirFullDisksAreMendedByRestartsInTurn() {
+    withOneAway(
+        it -> {
+          List<StoreMachine> two = List.of(it.victim, it.partner);
+          it.fill(two);
+          for (StoreMachine one : two) {
+            one.shutDown(false);
+            Trio.makeRoom(one);
+            one.start();
+            it.cluster.world.runForMs(8_000);
+          }
+          it.goesOn();
+        });
+  }
+
   /** To the two, this is no different from being killed together at the time of the copies. */
   @Test
   void twoRecordsDoNotVouchForEachOther() {
