@@ -4,7 +4,7 @@ These are the bugs that were known in `675720e5` or `77c1a9ed`, and those that w
 Each page says how its bug showed, its cause, its fix and its test. [The known issues](../../README.md#known-issues) list those that are open,
 and [the results](../../docs/waits.md) say what the fixes cost.
 
-Of 658 bugs, 486 are fixed, 129 are partly fixed and 43 are open.
+Of 664 bugs, 489 are fixed, 129 are partly fixed and 46 are open.
 A bug counts as partly fixed if its page admits that any of it is left. The list is not complete: each area that was read closely gave more.
 
 A test class in the last column has a case that is marked `@ExpectedToFail` with the bug's id. `./tern bugs ID` runs [a script](../../tests/bugs/README.md) on real processes.
@@ -756,6 +756,12 @@ These are suspicions from reading, or places where nobody has looked.
 | [R3101](R3101-another-clusters-erasure-deleted-an-actor.md) | Another cluster's erasure deleted a living actor. | fixed |
 | [R3102](R3102-an-inherited-erasure-deleted-a-later-actor.md) | An inherited erasure deleted an actor that was created later. | fixed |
 | [R3103](R3103-a-restore-killed-reminders-that-were-not-due.md) | A restore set aside reminders that could not have fired. | fixed |
+| [O3008](O3008-an-emptied-founder-never-rejoined-its-guest-stores.md) | A holder's emptied founder never rejoined its guest stores. | fixed |
+| [P-17](P-17-standbys-make-a-task-run-out-of-time.md) | With standbys, a task with a few steps abroad runs out of time. | **open** |
+| [S3101](S3101-two-full-disks-mended-in-turn-wait-for-the-absent.md) | With one node down, two full disks that are mended by restarts in turn leave the region waiting for that node. | **open** |
+| [S3102](S3102-readyz-stays-200-though-commits-take-over-8-s.md) | `/readyz` stayed 200 though commits took over 8 s. | fixed |
+| [S3103](S3103-a-held-actor-that-rested-forgot-its-hold-was-old.md) | A held actor that had rested refused late, and blamed the store. | **open** |
+| [T3001](T3001-a-test-stopped-a-replica-that-was-behind.md) | A test stopped a replica that was still behind. | fixed |
 
 ## Other names of the same bugs
 
