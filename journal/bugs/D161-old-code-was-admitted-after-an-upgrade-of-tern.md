@@ -8,7 +8,7 @@
 
 **Fix** It looks under those of the earlier releases too.
 
-**Test** `SchemaHistoryTest#codeFromBeforeADropIsRefusedThoughAnEarlierReleaseRecordedItsSchema` fails without the fix. The tester's script passed afterwards.
+**Test** `SchemaHistoryTest#codeFromBeforeADropIsRefusedThoughAnEarlierReleaseRecordedItsSchema` fails without the fix. The script that found it passed afterwards.
 
 **Cost** Every build must be compiled again for this release, so none can go back across a drop if it ran only under an earlier one.
 

@@ -8,7 +8,7 @@
 
 **Fix** They remember both.
 
-**Test** `UnsavedViewTest#aClientThatWasToldItsVersionTentativelyIsRefusedAnOlderView` and "a tentative answer's version is remembered too" in `scripted.test.ts` fail without the fix. The tester's script passed afterwards.
+**Test** `UnsavedViewTest#aClientThatWasToldItsVersionTentativelyIsRefusedAnOlderView` and "a tentative answer's version is remembered too" in `scripted.test.ts` fail without the fix. The script that found it passed afterwards.
 
 **Cost** Such a read is now refused while the sequencer is out of reach.
 

@@ -15,7 +15,7 @@ A store that goes back with all its witnesses, as when every file `marks` is del
 **Left** Until the store has run for as long as it lost, its backup holds just what an earlier one of the other history could. Only their dates differ, and no restore goes by those. `GivenUpHistoryTest#evenIfItHasNotYetRunForAsLongAgain` is expected to fail.
 Backups of stopped disks and of earlier releases are not compared, since their clocks were not saved.
 
-**Test** The other cases of `GivenUpHistoryTest` fail without the fix. The tester's script passed afterwards.
+**Test** The other cases of `GivenUpHistoryTest` fail without the fix. The script that found it passed afterwards.
 
 **Cost** One more row in the backup of such a shard. Backups of earlier releases lack it.
 

@@ -40,6 +40,7 @@ These are suspicions from reading, or places where nobody has looked.
 - Six `latest` reads just after a promotion were two updates behind, probably by KN3.
 - A query that the load shedder gives up is in doubt, and is told to retry with its key.
 - After a promotion onto a leaver, `tern status` says that a standby "in null" is behind.
+- A wiped founder whose fellow founders were all replaced, or that of a promoted guest.
 - 2,000 large senders on a node of 256 MiB drained at only 35 letters a second.
 - Any restore makes `restore-actor` refuse every trader of an earlier backup. An erasure that an heir inherits may overwrite a later one.
 - Damaged backups and `--verify`; exports beside promotions; more than 256 builds; the console; whether hosts doze; any run of over 29 minutes.
@@ -51,18 +52,19 @@ These are suspicions from reading, or places where nobody has looked.
 - These fixes were only read by someone else, and not attacked on real processes: R901, R904, R906, R908 to R911, R1101 to R1105, O904, O906, O912 to O914, O1002, O1006, D906 to D909, D911, C901, V1002, X901, X903, X906, M902, M903, A902, C1005, K901, K904, KN20, M121, U909, U2012, E905, E1109, V2001 to V2003, WD4, WD8, WD11, WD12, KN7, O2002, O2003, X902, X905, A903 and K221. The standbys' succession had one run.
 - Nobody but their authors has tried these: U910, A904 to A906, C906, E1105, E1106, E1108, O910, O2001, O2004 to O2007, W901, standbys that come on in an upgrade, and every fix of a bug whose number is 2101 or more.
 - These later fixes were at most read by someone else: KN16, W60, U2003, E5, E912, E300, WD7, X9, C2104, C3001 to C3005, D2, W9, L63, U19, T1001 and P-18, as were U222, R912, M3, O3003 and D160. KN16, W60, U2003, E5 and E912 have not run on real nodes.
+- Nobody but their authors has read O3008's and S3102's fixes, the undoing of R3101 to R3103, or the new set-up of `StoppedReplicasIT` (T3001).
 - The tests of C3001 to C3005, W9, D160, O3006, E3101 to E3103 and R3101 were not seen to fail without their fixes. R3102 and R3103 have no test. The scripts of C3002, O3005 and O3006 were not run again.
 - `SocketThrottleTest` now demands that a socket's calls wait only once 512 KiB of answers have piled up, as C2101's fix needs.
 - Several scripts can no longer tell, since Tern now refuses or waits where it answered wrongly: those of U2001, U2003, U2006, V2004, X909 and E911. A copy of the last that counts a waiting call passes, and is less strict. Any that promotes a region needs `--accept-unshipped-loss` or `--accept-data-loss`.
 - Many new tests were not seen to fail without their fixes: those of restores and erasures, `EarlierBuildTest`, `FollowIT`, `SocketPulseTest`, and most of the clients'.
 - No test opens a presence lease of disk format 6. `TernCallsFailing` and `TernCertificateExpiring` have not been evaluated by Prometheus.
 - The figures in `docs/results.md` are without standbys. The bench's players do not ping as often as the clients now do.
-- 1,200 fresh seeds passed on `07f80335`. On earlier code, `--kind standbys --seed 358470403496` failed as T702 did, and was not traced.
+- 1,500 fresh seeds passed on `0f1879dd`, and 400 of the kind `standbys` a little before. On earlier code, `--kind standbys --seed 358470403496` failed as T702 did, and was not traced.
 - No whole run of the tests has used the runner's present sizes.
 - `OwnedActor` still has two jobs. `ShardMeta` and `OwnershipRecord` are over 550 lines too, and were not examined for a split.
 - Many pages give no cost for their fix. Only [the sum](../cost-of-format-7.md) was measured.
 - The loosened tests of WC11 have not been put back. Two promises are narrower than they were: a locked trader can hold up its shard's feed (D903), and there is no way back across a dropped field (U2001).
-- Most bugs that are known only from reading have no test that is expected to fail. Nor have the remainders of L61, L62, X4, X15, U2009, X10, KN7 and R2101.
+- Most bugs that are known only from reading have no test that is expected to fail. Nor have S3103 and the remainders of M3, O8, L61, L62, X4, X15, U2009, X10, KN7 and R2101.
 
 ## 1. Lost data and wrong answers from one mistake or one fault
 

@@ -8,7 +8,7 @@
 
 **Fix** A check does not wait for a shard that has yet to consult its witnesses. Such a shard has shown nothing, and consults them before it serves.
 
-**Test** `DatabaseGoesBackTest#aScanThatFailsAsAShardOpensHoldsUpNobody` fails without the fix. The tester's script passed afterwards.
+**Test** `DatabaseGoesBackTest#aScanThatFailsAsAShardOpensHoldsUpNobody` fails without the fix. The script that found it passed afterwards.
 
 **Cost** None.
 

@@ -8,7 +8,7 @@
 
 **Fix** They are cleared once the connection is set up.
 
-**Test** `PostgresOpenConnectionsIT#aWarningAtLoginIsNotTakenForOneOfACommit` fails without the fix. The tester's script passed afterwards.
+**Test** `PostgresOpenConnectionsIT#aWarningAtLoginIsNotTakenForOneOfACommit` fails without the fix. The script that found it passed afterwards.
 
 **Cost** None.
 

@@ -8,7 +8,7 @@
 
 **Fix** It covers an attempt that is turned away at the door too. A sibling: TypeScript took a key of `null` as given, and so retried with none. It now makes one.
 
-**Test** `InDoubtKeysTest`, and in `scripted.test.ts` "and when its repeat is turned away…" and "a key that is null…", fail without the fix. The tester's script passed afterwards.
+**Test** `InDoubtKeysTest`, and in `scripted.test.ts` "and when its repeat is turned away…" and "a key that is null…", fail without the fix. The script that found it passed afterwards.
 
 **Cost** In TypeScript, a malformed repeat of a key in doubt is in doubt too, with its reason.
 

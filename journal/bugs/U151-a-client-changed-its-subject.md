@@ -8,7 +8,7 @@
 
 **Fix** `renewToken` throws unless the subject is the client's own. TypeScript keeps to the subject that a region first took, and fails its open calls if it is given another.
 
-**Test** `SecurityIT#aClientKeepsToItsSubject` and "a client keeps to the subject…" in `scripted.test.ts` fail without the fix. The tester's script passed afterwards.
+**Test** `SecurityIT#aClientKeepsToItsSubject` and "a client keeps to the subject…" in `scripted.test.ts` fail without the fix. The script that found it passed afterwards.
 
 **Cost** A player who signs in needs a new client.
 

@@ -8,7 +8,7 @@
 
 **Fix** Such a key is refused. So is any argument, of any command, that holds U+FFFD. An `@` is text.
 
-**Test** The three cases of `ArgumentsTest` fail without the fix. The tester's script passed afterwards.
+**Test** The three cases of `ArgumentsTest` fail without the fix. The script that found it passed afterwards.
 
 **Cost** `tern call` cannot repeat a key that is not ASCII. Use HTTP for that.
 

@@ -8,7 +8,7 @@
 
 **Fix** A backup holds a region only if its earlier namesakes had been restored by then, or are in a backup themselves.
 
-**Test** `RestoreCoverageTest#aNamesakesBackupHoldsALostRegionsActorsOnlyIfItWasTakenAfterTheirRestore` fails without the fix. The tester's script passed afterwards.
+**Test** `RestoreCoverageTest#aNamesakesBackupHoldsALostRegionsActorsOnlyIfItWasTakenAfterTheirRestore` fails without the fix. The script that found it passed afterwards.
 
 **Cost** Such a restore needs an earlier backup too, or `--without-backup`.
 

@@ -8,7 +8,7 @@
 
 **Fix** It names constants too, so the restore is refused before it changes anything. A letter for a dropped update is rejected, as its `@Dropped` asks.
 
-**Test** `SchemaHistoryTest#aBackupFromBeforeAConstantWasDroppedIsSaidToHoldIt` fails without the fix. The tester's script passed afterwards.
+**Test** `SchemaHistoryTest#aBackupFromBeforeAConstantWasDroppedIsSaidToHoldIt` fails without the fix. The script that found it passed afterwards.
 
 **Cost** Any backup from before such a drop needs `--accept-data-loss`.
 

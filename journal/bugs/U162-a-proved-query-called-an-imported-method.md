@@ -8,7 +8,7 @@
 
 **Fix** It resolves the name as the compiler does, and passes it only if it has read every method that may be meant.
 
-**Test** `QueryProofTest#norIfItCallsAnImportedMethodThatBearsTheNameOfAComponent` fails without the fix. The tester's script passed afterwards.
+**Test** `QueryProofTest#norIfItCallsAnImportedMethodThatBearsTheNameOfAComponent` fails without the fix. The script that found it passed afterwards.
 
 **Cost** Such a query costs a load.
 

@@ -8,7 +8,7 @@
 
 **Fix** Each item of a collection that is present counts too. A record counts only by its fields, since [K11](K11-old-caller-erased-a-component.md) lets an old caller remove one.
 
-**Test** The three cases of `OlderCallTest#orLiesInAMap` fail without the fix. The tester's script passed afterwards.
+**Test** The three cases of `OlderCallTest#orLiesInAMap` fail without the fix. The script that found it passed afterwards.
 
 **Cost** Such a call is rejected.
 

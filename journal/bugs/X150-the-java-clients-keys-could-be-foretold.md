@@ -8,7 +8,7 @@
 
 **Fix** It draws from a `SecureRandom`.
 
-**Test** `SecurityIT#aClientsMintedKeysDoNotForetellTheNext` fails without the fix. The tester's script passed afterwards.
+**Test** `SecurityIT#aClientsMintedKeysDoNotForetellTheNext` fails without the fix. The script that found it passed afterwards.
 
 **Cost** Minting is slower. That was not measured.
 
