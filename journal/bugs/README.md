@@ -4,7 +4,7 @@ These are the bugs that were known in `675720e5` or `77c1a9ed`, and those that w
 Each page says how its bug showed, its cause, its fix and its test. [The known issues](../../README.md#known-issues) list those that are open,
 and [the results](../../docs/waits.md) say what the fixes cost.
 
-Of 664 bugs, 489 are fixed, 129 are partly fixed and 46 are open.
+Of 665 bugs, 489 are fixed, 129 are partly fixed and 47 are open.
 A bug counts as partly fixed if its page admits that any of it is left. The list is not complete: each area that was read closely gave more.
 
 A test class in the last column has a case that is marked `@ExpectedToFail` with the bug's id. `./tern bugs ID` runs [a script](../../tests/bugs/README.md) on real processes.
@@ -14,8 +14,8 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 
 The README lists every open bug. In this order:
 
-1. **Worse than in `77c1a9ed`:** T2002 and P-17, which came with standbys as the default, E1102, and the rests of M2101 and C2101.
-2. **The check of the promises, whole and on quiet cores.** [Run 16](../../tests/promises/RESULTS.md) had 21 of its 30 scenarios. `upgrade` broke R60, and `backup`, `spared`, `clients` and `regions` broke lines of service on saturated cores, which were not traced. We expect 20 minutes in four lanes of eight cores.
+1. **Worse than in `77c1a9ed`:** P-19, which is untraced, T2002 and P-17, which came with standbys as the default, E1102, and the rests of M2101 and C2101.
+2. **The check of the promises, whole and on quiet cores.** [Runs 16 and 17](../../tests/promises/RESULTS.md) had all but `pairs` between them. `upgrade` (P-17), `large` and `regions` (P-19) break lines of time or service. We expect 20 minutes in four lanes of eight cores.
 3. **Losses and wrong answers for which no fix has been tried:** KN5, D640, O909b, KN9 and K11. The pages of D200, D203, KN8, E92, E160 and E180 argue that none is possible. Attempts at E908, E151, O3001 and O3007 did harm, and were undone.
 4. **Nodes that end, and hangs:** attempts at X4 and the rest of E221 failed. E91, T1, E23, S880, KN17, L23, E19, KN18, L1 and L5 have had none since the release.
 5. **Refusals:** M12, KN31, L40, M11, M74, M34, O2004 and R1001. None is begun.
@@ -764,10 +764,11 @@ These are suspicions from reading, or places where nobody has looked.
 | [S3102](S3102-readyz-stays-200-though-commits-take-over-8-s.md) | `/readyz` stayed 200 though commits took over 8 s. | fixed |
 | [S3103](S3103-a-held-actor-that-rested-forgot-its-hold-was-old.md) | A held actor that had rested refused late, and blamed the store. | **open** |
 | [T3001](T3001-a-test-stopped-a-replica-that-was-behind.md) | A test stopped a replica that was still behind. | fixed |
+| [P-19](P-19-large-actors-are-seen-late.md) | Beside large actors, updates are seen and confirmed late. | **open** |
 
 ## Other names of the same bugs
 
-P-1 to P-18 are the findings of [the check of the promises](../../tests/promises/RESULTS.md). An id with K is a defect that the documents already admitted.
+P-1 to P-19 are the findings of [the check of the promises](../../tests/promises/RESULTS.md). An id with K is a defect that the documents already admitted.
 
 | id | is |
 | --- | --- |
