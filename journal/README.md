@@ -123,7 +123,7 @@ The *starting design* that some pages depart from was a plan made before the cod
 - [Sight: sampling on the host, gathering on demand](sight.md)
 - [Quarantine: whom to ban when runs keep being stopped](quarantine.md)
 - [The launcher and the build](build.md)
-- [Objects that are held twice, and collections that a load replaces](shared-objects.md)
+- [Objects that are held twice, and collections that a load replaces](objects-held-twice.md)
 - [Values that stored bytes lack](missing-values.md)
 - [Tying each token key to an issuer and its roles](token-keys.md)
 - [Ordinary Java types](ordinary-types.md)

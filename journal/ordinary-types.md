@@ -14,7 +14,7 @@ Six things go by a type's shape: skipping, widening, links, the schema check, JS
 
 ## Adapters and objects that are held twice
 
-A mutable object that is held twice [must come back as one](shared-objects.md), and links go by places, which only records, classes, arrays and collections have.
+A mutable object that is held twice [must come back as one](objects-held-twice.md), and links go by places, which only records, classes, arrays and collections have.
 
 | option | result |
 | --- | --- |

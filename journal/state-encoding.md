@@ -55,7 +55,7 @@ mvn -q -Dquick -pl :tern-codegen -am test-compile dependency:build-classpath -Dm
 java -cp "sdk/codegen/target/test-classes:$(cat sdk/codegen/target/classpath)" org.openjdk.jmh.Main StateEncoding
 ```
 
-Objects that are held twice, and collections that a load replaces, are in [shared-objects.md](shared-objects.md).
+Objects that are held twice, and collections that a load replaces, are in [objects-held-twice.md](objects-held-twice.md).
 
 ## What went wrong
 

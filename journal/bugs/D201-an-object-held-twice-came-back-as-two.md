@@ -6,7 +6,7 @@
 
 **Cause** A state was saved as a tree.
 
-**Fix** A save lists the places that hold one object, and a load gives them one again. See [the design](../shared-objects.md).
+**Fix** A save lists the places that hold one object, and a load gives them one again. See [the design](../objects-held-twice.md).
 
 **Test** `SharedObjectsTest`, and `BatchingPropertyTest#sharedObjectsBehaveAsInAnActorThatIsNeverSaved`. Both fail with the planted bug `state-shared-object-comes-back-as-two`.
 

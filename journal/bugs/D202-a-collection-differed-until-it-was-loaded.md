@@ -7,7 +7,7 @@ with a view that stopped following its collection, and with a key that was chang
 
 **Cause** A collection comes back as the plain class of its declared type, and whether an actor is loaded between two calls is a matter of timing.
 
-**Fix** Before a call is given an object that an update has had, `CollectionCheck` looks for a collection that a load would replace. If there is one, the actor is saved and loaded. See [the design](../shared-objects.md).
+**Fix** Before a call is given an object that an update has had, `CollectionCheck` looks for a collection that a load would replace. If there is one, the actor is saved and loaded. See [the design](../objects-held-twice.md).
 
 **Test** `BatchingPropertyTest#noAnswerDependsOnBatchingOrLoading` and `#norDoesOneThatAClusterGives`. Both fail with the planted bug `state-collection-not-reloaded`.
 One case of `UnprovedPurityTest` needed a list of its own class to outlast the update that stored it. A record's constructor now makes that list again.
