@@ -7,6 +7,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import com.fasterxml.jackson.dataformat.toml.TomlMapper;
 import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
@@ -29,19 +30,44 @@ public final class ConfigFile {
 
   /** The same. In a string, {@code ${env:NAME}} stands for one of these variables. */
   public static NodeConfig read(Path file, Map<String, String> environment) {
+    String text = textOf(file);
     try {
-      Map<?, ?> written = new TomlMapper().readValue(Files.readString(file), Map.class);
+      Map<?, ?> written = new TomlMapper().readValue(text, Map.class);
       Map<?, ?> settings = (Map<?, ?>) expanded(written, environment);
       return NodeConfig.of(settings, folderOf(file));
     } catch (JsonProcessingException e) {
-      JsonLocation at = e.getLocation();
-      String line = at == null ? "" : ", line " + at.getLineNr();
-      throw new BadConfig(file + line + ": this is not TOML: " + e.getOriginalMessage(), e);
-    } catch (IOException e) {
-      throw new BadConfig("cannot read " + file + " (" + e + "); check the path", e);
+      int number = e.getLocation() instanceof JsonLocation at ? at.getLineNr() : 0;
+      String line = number < 1 ? "" : ", line " + number;
+      String hint = number < 1 ? "" : oddCharacterIn(text, number);
+      throw new BadConfig(file + line + ": this is not TOML: " + e.getOriginalMessage() + hint, e);
     } catch (BadConfig e) {
       throw new BadConfig(file + ": " + e.getMessage(), e);
     }
+  }
+
+  private static String textOf(Path file) {
+    try {
+      return Files.readString(file);
+    } catch (CharacterCodingException e) {
+      throw new BadConfig(file + " is not in UTF-8; save it as that", e);
+    } catch (IOException e) {
+      throw new BadConfig("cannot read " + file + " (" + e + "); check the path", e);
+    }
+  }
+
+  /** Names what an editor may not show, such as a byte-order mark or a pasted no-break space. */
+  private static String oddCharacterIn(String text, int lineNumber) {
+    return text.lines()
+        .skip(lineNumber - 1L)
+        .limit(1)
+        .flatMapToInt(String::codePoints)
+        .filter(it -> it > 127)
+        .mapToObj(
+            it ->
+                "; the line has U+%04X (%s)"
+                    .formatted(it, it == 0xFEFF ? "a byte-order mark" : Character.getName(it)))
+        .findFirst()
+        .orElse("");
   }
 
   /**

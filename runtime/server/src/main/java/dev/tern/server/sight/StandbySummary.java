@@ -114,11 +114,12 @@ public record StandbySummary(
           NOT_READY);
     }
     if (lag != null && lag.standbyLagMs() > ALARMING_LAG_MS) {
+      String where = region == null ? "" : " in " + region;
       String rest = lag.unshippedMs() > ALARMING_LAG_MS ? "" : "; its spare holds the rest";
       return problem(
           Severity.WARNING,
-          "The standby of %s in %s is %d s behind%s"
-              .formatted(name, region, lag.standbyLagMs() / 1000, rest),
+          "The standby of %s%s is %d s behind%s"
+              .formatted(name, where, lag.standbyLagMs() / 1000, rest),
           "TernStandbyBehind");
     }
     return Optional.empty();

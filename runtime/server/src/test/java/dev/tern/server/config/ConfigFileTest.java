@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tern.core.port.Address;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -87,6 +88,21 @@ class ConfigFileTest {
         .isInstanceOf(BadConfig.class)
         .hasMessageContaining("node.toml")
         .hasMessageContaining(complaint);
+  }
+
+  @Test
+  void aCharacterThatAnEditorDoesNotShowIsNamed() {
+    assertThatThrownBy(() -> read("\uFEFF" + LEAST))
+        .hasMessageContainingAll("line 1", "a byte-order mark");
+    assertThatThrownBy(() -> read(LEAST + "zone\u00A0= 'a'"))
+        .hasMessageContainingAll("line 4", "NO-BREAK SPACE");
+  }
+
+  @Test
+  void aFileInAnotherEncodingIsNotCalledAWrongPath() throws IOException {
+    Path file = Files.writeString(folder.resolve("node.toml"), LEAST, StandardCharsets.UTF_16);
+
+    assertThatThrownBy(() -> ConfigFile.read(file)).hasMessageContaining("is not in UTF-8");
   }
 
   @Test

@@ -36,6 +36,15 @@ class StandbySummaryTest {
   }
 
   @Test
+  void aLateStandbyThatHasNoHolderNamesNone() {
+    Region late = region(Phase.FILLING, 1, new ShippingLag(State.TO_STANDBY, 7000, 7000));
+
+    assertThat(new StandbySummary(Phase.FILLING, null, null, null, null).problemOf(late))
+        .map(Problem::text)
+        .contains("The standby of east is 7 s behind");
+  }
+
+  @Test
   void aRegionOnPostgresSaysThatItHasNone() {
     assertThat(StandbySummary.describe(List.of(region(Phase.FILLING, 0, PROMPT))))
         .containsExactly("east is on PostgreSQL, and so has no standby");
