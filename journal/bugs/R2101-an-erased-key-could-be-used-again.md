@@ -13,3 +13,5 @@
 **Left** An actor of which they have nothing but the erasure. That record does not say in which region it lived. Also, a backup's manifest does not list the `erased-*` files, so a missing one goes unnoticed.
 
 **Test** `RestoredErasuresTest#oneThatASurvivorKnowsStaysDeletedThoughNoBackupHasIt`.
+
+**Test of what is left** `RestoredErasuresTest#soDoesOneOfWhichTheyKnowOnlyTheErasure` is expected to fail.

@@ -12,4 +12,4 @@
 
 **Cost** Part of O3007 is open again.
 
-**Test** None but the script that found it.
+**Test** `RestoredErasuresTest#andOneThatASiblingClusterCreatesAfterItsRestore` fails with that fix put back.

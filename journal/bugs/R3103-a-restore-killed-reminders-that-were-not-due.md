@@ -12,4 +12,4 @@
 
 **Cost** A reminder of such a turn may fire twice, as in `77c1a9ed`. That is part of S181.
 
-**Test** None but the script that found it.
+**Test** `DoubtfulEffectsTest#soDoesOneThatARestoredLetterSets` fails with that fix put back.

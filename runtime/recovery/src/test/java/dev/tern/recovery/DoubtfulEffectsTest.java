@@ -128,6 +128,26 @@ final class DoubtfulEffectsTest {
   }
 
   @Test
+  void soDoesOneThatARestoredLetterSets() {
+    confirm(Requests.moveIn(PAYER.key(), ""));
+    old.client("east")
+        .caller()
+        .call(Requests.payLaterThrough(LAGGARD.key(), PAYER.key(), PAYEE), _ -> {});
+    awaitMailOf(LAGGARD);
+    BackupFolder backup = backUp(store.asStopped());
+    now = tenants(new Drill(2, "tern-2", 1, "east"));
+    now.giveUp("east");
+    now.restore("east", backup);
+    now.world.runForMs(30_000);
+    assertThat(order(Action.LIST)).isEmpty();
+    assertThat(payments(PAYEE)).as("before it is due").isZero();
+
+    now.world.runForMs(60_000);
+
+    assertThat(payments(PAYEE)).isOne();
+  }
+
+  @Test
   void anOverdueReminderFiresOnceAnOperatorRetriesIt() {
     confirm(Requests.rememberToPay(PAYER.key(), PAYEE));
     restoreFrom(store.asStopped());

@@ -62,6 +62,16 @@ final class RestoredErasuresTest {
   }
 
   @Test
+  @ExpectedToFail("R2101")
+  void soDoesOneOfWhichTheyKnowOnlyTheErasure() {
+    drill.region("east").destroy();
+    drill.declareLost("east");
+    drill.restore("west");
+
+    assertThat(row(drill, SINGLE, "ana").presence()).isEqualTo(ActorRow.Presence.DELETED);
+  }
+
+  @Test
   void aLaterBackupKeepsThemOutOfANewCluster() {
     BackupFolder later = drill.backUp(root.resolve("later"));
     Drill next = new Drill(2, "tern-2", 3, "west");
@@ -179,6 +189,29 @@ final class RestoredErasuresTest {
     next.restore("west", ofOther);
 
     assertThat(row(next, SINGLE, "ana").exists()).isTrue();
+  }
+
+  @Test
+  void andOneThatASiblingClusterCreatesAfterItsRestore() {
+    BackupFolder empty = new Drill(1, "first", 0, "west").backUp(root.resolve("empty"));
+    Drill second = new Drill(2, "second", 1, "west", "east", "south");
+    second.restore("west", empty);
+    populate(second);
+    second.confirm("east", SingleProbeRef.Requests.append("ana", 2, 0));
+    erase(second, SINGLE);
+    BackupFolder ofSecond = second.backUp(root.resolve("second"));
+    Drill third = new Drill(3, "third", 1, "west", "east", "south");
+    third.choices = it -> it.heedingErasuresIn(List.of(ofSecond));
+    third.restore("west", empty);
+    third.choices = it -> it;
+    populate(third);
+    BackupFolder ofThird = third.backUp(root.resolve("third"));
+    third.region("east").destroy();
+    third.declareLost("east");
+
+    third.restore("west", ofThird);
+
+    assertThat(third.confirm("west", SingleProbeRef.Requests.look("ana"))).containsExactly(1L);
   }
 
   @Test

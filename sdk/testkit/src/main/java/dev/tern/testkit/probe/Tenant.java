@@ -36,6 +36,11 @@ public class Tenant {
   }
 
   @Update
+  public void payLaterThrough(UpdateContext context, String agent, String to) {
+    context.send(TenantRef.to(agent).payInAMinute(to));
+  }
+
+  @Update
   public void payOrKeep(UpdateContext context, String to) {
     context.send(TenantRef.to(to).receive().orElse(TenantRef.self().receive()));
   }
