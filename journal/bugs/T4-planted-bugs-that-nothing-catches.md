@@ -32,7 +32,9 @@ On `9ec13a2f`, 146 of the 215 patches that name a unit test were tried in 21 min
 `A5-snapshot-not-renewed`, `B8-failing-replica-forgets` and `call-forwarded-after-long-pause` **passed their tests**. The first two name `DamagedDiskTest`, which had just lost its use of `accept-loss`.
 The seeds gave no verdict on the three, because seed 176 failed `BackupIsKept` on that commit with no patch.
 
-**Left** Those three, and a run of `./tern mutate` to its end. Before that, on `5699c756`: the 111 patches that name no test were not tried again, and nor was the command of `C5-long-refused-pipeline` or the whole of `./tern mutate`. `B1-sent-out-of-turn` was caught only by seeds.
+Since then the first two are caught again, by `DamagedDiskTest` and `FailingReplicaTest`, and the third has gone with the code that it patched.
+
+**Left** A run of `./tern mutate` to its end. Before that, on `5699c756`: the 111 patches that name no test were not tried again, and nor was the command of `C5-long-refused-pipeline` or the whole of `./tern mutate`. `B1-sent-out-of-turn` was caught only by seeds.
 Later fixes can hide a patch from its test, as they did these, and only 21 of the 183 were tried again after the fixes that followed `5699c756`; all 21 were caught.
 `thePiecesOfASequencerThatCrashedDoNotJoinTheNextSave` may not test what it says: in the runs of that class that were traced, only copies staged their states.
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
 import dev.tern.core.call.UpdateReceipt;
+import dev.tern.core.caller.CallerSettings;
 import dev.tern.lanternfall.probe.MultiLogType;
 import dev.tern.server.Loopback;
 import dev.tern.transport.SlowClientBuffers;
@@ -29,9 +30,8 @@ import org.junit.jupiter.api.Timeout;
 class ManySocketsTest {
   private static final int MOST = 100;
 
-  private final ScriptedNode node = new ScriptedNode(MOST);
+  private ScriptedNode node = new ScriptedNode(MOST);
   private final List<Socket> sockets = new ArrayList<>();
-  private long knockedNanos;
 
   @AfterEach
   void stop() throws IOException {
@@ -95,6 +95,7 @@ class ManySocketsTest {
 
   @Test
   void andItServesACallThatComesBeforeItHasSaidSo() throws Exception {
+    letCallsWaitForLong();
     Socket player = knock();
     answers(player, "hello");
     String call =
@@ -102,16 +103,23 @@ class ManySocketsTest {
             .replace('\'', '"');
     player.getOutputStream().write(Frames.text(call.formatted(1, "silent").getBytes(ISO_8859_1)));
     node.calls.take();
+    long beganNanos = System.nanoTime();
     var _ = node.server.sendPlayersAway();
     node.loop.submit(() -> 0).join();
 
     player.getOutputStream().write(Frames.text(call.formatted(2, "log").getBytes(ISO_8859_1)));
 
-    assertThat(beforeTheOpenCallEnds(player)).contains("\"id\":2").doesNotContain("is stopping");
+    String answer = readTo(player, "}\n");
+    assertThat(answer).contains("\"id\":2");
+    // The node serves on for 2 s, so only a test that has itself stalled may be refused.
+    boolean stalled = System.nanoTime() - beganNanos > 1_000_000_000L;
+    Assumptions.assumeFalse(stalled && answer.contains("is stopping"));
+    assertThat(answer).doesNotContain("is stopping");
   }
 
   @Test
   void andTellsAClientThatTakesHeartbeatsToStopCalling() throws Exception {
+    letCallsWaitForLong();
     Socket player = knock();
     say(player, "{'id':0,'op':'hello','heartbeat':-2}");
     readTo(player, "}\n");
@@ -120,7 +128,7 @@ class ManySocketsTest {
 
     var _ = node.server.sendPlayersAway();
 
-    assertThat(beforeTheOpenCallEnds(player)).contains("\"id\":-2", "\"stopping\":true");
+    assertThat(readTo(player, "}\n")).contains("\"id\":-2", "\"stopping\":true");
   }
 
   @Test
@@ -178,12 +186,10 @@ class ManySocketsTest {
     assertThat(unparsed.count()).isZero();
   }
 
-  /** The next message. Call 1 may end first only if the test has outlasted that call's time. */
-  private String beforeTheOpenCallEnds(Socket player) throws IOException {
-    String next = readTo(player, "}\n");
-    boolean stalled = System.nanoTime() - knockedNanos > 1_000_000_000L;
-    Assumptions.assumeFalse(stalled && next.contains("\"id\":1"));
-    return next;
+  /** So that a call which no host answers stays open until the test has ended. */
+  private void letCallsWaitForLong() {
+    node.close();
+    node = new ScriptedNode(CallerSettings.withinHost().withRetries(600_000, 0, 0, false));
   }
 
   private static void say(Socket player, String json) throws IOException {
@@ -191,7 +197,6 @@ class ManySocketsTest {
   }
 
   private Socket knock() throws IOException {
-    knockedNanos = System.nanoTime();
     Socket socket = new Socket("127.0.0.1", node.port);
     sockets.add(socket);
     socket.setSoTimeout(30_000);

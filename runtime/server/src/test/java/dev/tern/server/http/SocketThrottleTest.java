@@ -26,9 +26,10 @@ final class SocketThrottleTest {
 
   @Test
   void onceItsAnswersPileUpItsCallsWaitUntilItHasCaughtUp() {
-    channel.writeInbound(new TextWebSocketFrame("{}"));
-    var _ = channel.write(Unpooled.wrappedBuffer(new byte[512 << 10]));
-    channel.writeInbound(new TextWebSocketFrame("{}"));
+    callAfterAnswersOf(64);
+    callAfterAnswersOf(255);
+    assertThat(channel.config().isAutoRead()).isTrue();
+    callAfterAnswersOf(1);
     assertThat(channel.config().isAutoRead()).isFalse();
 
     channel.flush();
@@ -41,6 +42,11 @@ final class SocketThrottleTest {
     channel.writeInbound(new TextWebSocketFrame("{}"));
 
     assertThat(channel.config().isAutoRead()).isTrue();
+  }
+
+  private void callAfterAnswersOf(int kib) {
+    var _ = channel.write(Unpooled.wrappedBuffer(new byte[kib << 10]));
+    channel.writeInbound(new TextWebSocketFrame("{}"));
   }
 
   private void setWritable(boolean writable) {

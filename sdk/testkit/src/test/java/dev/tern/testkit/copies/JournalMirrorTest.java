@@ -29,6 +29,9 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 final class JournalMirrorTest {
   private static final int SYNC_MS = 600;
 
+  /** How long it may take a host to find that its store is late. */
+  static final int PATIENCE_MS = 100;
+
   /** How the host's second neighbour fares. */
   enum Other {
     WELL,
@@ -48,7 +51,7 @@ final class JournalMirrorTest {
       long beganMs = world.millis();
       assertThat(update(i)).first().isInstanceOf(Answer.Tentative.class);
       assertThat(view()).isEqualTo(i);
-      assertThat(world.millis() - beganMs).isLessThan(i == 1 ? CommitPipeline.SLOW_MS + 40 : 10);
+      assertThat(world.millis() - beganMs).isLessThan((i == 1 ? PATIENCE_MS : 0) + 10);
     }
   }
 
@@ -57,7 +60,9 @@ final class JournalMirrorTest {
   void whileTheStoreIsPromptEveryAnsweredUpdateOutlivesAPowerCut(int syncMs) {
     ticker.near.store().slowDown(syncMs);
     for (int i = 1; i <= 9; i++) {
+      long beganMs = world.millis();
       assertThat(update(i)).first().isInstanceOf(Answer.Tentative.class);
+      assertThat(world.millis() - beganMs).isLessThan(syncMs + 10);
     }
     SimStore.Copy synced = ticker.near.store().copy();
     ticker.near.nodes().forEach(SimNode::crash);
@@ -259,7 +264,7 @@ final class JournalMirrorTest {
     ticker.cut((from, to) -> from == process && to == silent);
     long beganMs = world.millis();
     answerUnjournaled(3);
-    assertThat(world.millis() - beganMs).isLessThan(CommitPipeline.SLOW_MS + 40);
+    assertThat(world.millis() - beganMs).isLessThan(PATIENCE_MS + 20);
     host.crash();
     world.runForMs(15_000);
 

@@ -160,19 +160,22 @@ final class UnjournaledKeyTest {
     assertThat(ticker.latest(TickerRef.Requests.ticks(KEY))).isEqualTo(3);
   }
 
-  @Test
-  void itsWaitForALateCommitHoldsUpNoStream() {
+  @ParameterizedTest
+  @ValueSource(ints = {10, 30, 60, 600})
+  void itWaitsForOneSyncAndALateOneHoldsUpNoStream(int syncMs) {
     overHttp(ticker.tick(true), true);
-    ticker.near.store().slowDown(600);
+    ticker.near.store().slowDown(syncMs);
     List<Answer> keyed = new ArrayList<>();
     List<Answer> streamed = new ArrayList<>();
     ticker.client.caller().callOnce(ticker.tick(true), false, keyed::add);
     ticker.client.caller().call(ticker.tick(false), streamed::add);
 
-    world.runForMs(140);
-    assertThat(streamed).singleElement().isInstanceOf(Answer.Tentative.class);
+    int streamWaitsMs = Math.min(syncMs, JournalMirrorTest.PATIENCE_MS);
+    world.runForMs(streamWaitsMs);
     assertThat(keyed).isEmpty();
-    world.runForMs(900);
+    world.runForMs(8);
+    assertThat(streamed).singleElement().isInstanceOf(Answer.Tentative.class);
+    world.runForMs(syncMs - streamWaitsMs);
     assertThat(keyed).first().isInstanceOf(Answer.Tentative.class);
   }
 

@@ -28,6 +28,7 @@ import dev.tern.testkit.wayward.WaywardType;
 import dev.tern.testkit.world.SimLinks;
 import dev.tern.testkit.world.SimProcess;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -124,6 +125,13 @@ final class ManyVerdictsTest {
     assertThat(scenario.inquire(asker, calls.get(150_008)))
         .isInstanceOfSatisfying(
             Answer.Confirmed.class, it -> assertThat(it.version()).isEqualTo(150_009 - 151));
+
+    long overAWeekMs = Duration.ofDays(8).toMillis();
+    scenario.cluster.nodes().forEach(node -> node.process().pause(overAWeekMs));
+    List.of(asker, scenario.inWest).forEach(client -> client.process().pause(overAWeekMs));
+    scenario.world.runForMs(overAWeekMs + 25 * MINUTE_MS);
+    assertThat(scenario.inquire(asker, calls.get(150_007))).isInstanceOf(Answer.Invalid.class);
+    assertThat(scenario.inquire(asker, calls.get(150_008))).isInstanceOf(Answer.Invalid.class);
   }
 
   @Test
