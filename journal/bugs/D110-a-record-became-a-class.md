@@ -18,3 +18,5 @@ What an earlier release recorded lacks the marks, so make no such change in the 
 
 **Checked** By reading, by someone who did not change the tests. The admitted case still renames and widens, now for a record and for a class. The two cases of earlier releases are weaker in one point: they make the old schemas with `withOnly`, which is the code under test.
 So they would pass if `TypeQualifiers.NONE` still marked classes, which they caught before. `#aSchemaWithoutMarks*` now asserts that a class with `NONE` equals the like record with `CLASSES`.
+
+**Test of what is left** `EarlierBuildTest#norAListADeque` is expected to fail.

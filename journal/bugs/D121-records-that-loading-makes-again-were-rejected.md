@@ -16,3 +16,5 @@ At first it only counted them, and so missed a value that stopped sorting while 
 **Attacked on real processes** Eleven kinds of record that loading makes again were stored in both kinds of actor, beside an update that was rolled back. Their constructors scaled, encoded, checked a range, or sorted into plain, wrapped and enum collections. Ten were saved, and were the same in two regions after all nodes were killed, and the one with a comparator was rejected.
 
 **Attacked again** On real processes, records that sort again into wrapped `TreeSet`s and `EnumSet`s, some empty, were put in `Set.of` and in nested `Map.of`, whose places are known only once their bytes are sorted. Both kinds of actor saved them, and showed the same after the node was killed.
+
+**Test of what is left** `RemadeByLoadingTest#alsoBesideAValueThatAnAccessorHides` is expected to fail.

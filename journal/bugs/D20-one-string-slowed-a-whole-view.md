@@ -19,3 +19,5 @@ By reading, the sequencer may yet confirm an update that was left out, if a late
 A call that is not journaled had an update left out too, which is [D23](D23-a-malformed-call-took-an-update-out-of-a-view.md).
 
 **Found by** A reviewer who was trying to break a neighbouring fix.
+
+**Test of what is left** `QuietChangeOfMeaningTest#thatViewCanBeReadThoughNoUpdateHasBeenRejected` is expected to fail.

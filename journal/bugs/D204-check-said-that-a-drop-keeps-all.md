@@ -11,3 +11,5 @@
 **Test** `SchemaHistoryTest#whatABuildGivesUpIsNamedOnce`, and `BuildCheckTest#aBuildThatDropsAFieldIsFitButSaysSo`.
 
 **Left** It goes by schemas, so it cannot count the actors that still hold a value.
+
+**Test of what is left** Nothing counts the actors that still hold a value, as in [U4](U4-old-disk-and-old-jar.md). Its case `LongAbsentBuildTest#aFieldIsNotDroppedWhileAnActorHoldsAValueThatWasNeverMoved` is expected to fail.

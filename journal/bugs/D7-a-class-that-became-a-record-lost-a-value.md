@@ -17,3 +17,5 @@ Now a schema is also known by its fingerprint without the marks. `SchemaHistoryT
 **Attacked again** That mend was read, and nothing was found.
 
 **Found by** The reviewers of `675720e5`.
+
+**Test of what is left** `EarlierBuildTest#aClassDoesNotBecomeARecordInTheUpgradeFromAReleaseWithoutMarks` is expected to fail.

@@ -19,3 +19,5 @@ After a run that cost its node, the letters behind one of that method, and a reg
 The six changed cases no longer bounded a player's stops, which was E36. A condemned method had a whole queue searched for each batch, and now holds it up only from its own batch on.
 
 **Found by** The reviewers of `675720e5`.
+
+**Test of what is left** `QuarantineTest#suchABacklogHoldsUpNoOtherPlayersVerdict` is expected to fail.

@@ -15,3 +15,5 @@ A method is closed to all, for ten minutes, only once its leaks have ended nodes
 **Attacked** By reading. Nothing was found.
 
 **Found by** The reviewers of `675720e5`.
+
+**Test of what is left** `QuarantineTest#aPlayerCannotGoOnCausingStopsByWaitingForThat` is expected to fail.

@@ -18,3 +18,5 @@ Work that makes an exception and keeps it in a field cannot be told from work th
 If that leads to other calls, the task stays in doubt and says why.
 
 **Attacked on real processes** Work failed in eleven ways. Every first run knew its constant, and after a cut a retry did such work again. But a reset connection of `java.net.http.HttpClient` has a cause from another thread, so once the service had recovered, each retry called it again and stayed in doubt, where before this fix the task finished. And a constant that is thrown with `fillInStackTrace()` was still copied, so its retry went the other way and was confirmed. Those are [E151](E151-a-failed-http-call-stranded-its-task.md) and [E161](E161-a-refilled-constant-was-copied.md).
+
+**Test of what is left** A task is told only what the log can hold of an exception, as in [E151](E151-a-failed-http-call-stranded-its-task.md). Its case `BlockingReplayTest#orOneThatHoldsMoreThanPlainValues` is expected to fail.

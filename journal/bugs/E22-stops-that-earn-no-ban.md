@@ -13,3 +13,5 @@
 **Attacked** By reading both doors. A stop is known by the words of its rejection, so a query that rejects with those very words bans its own watcher, and nobody else.
 
 **Found by** The reviewers of `675720e5`.
+
+**Test of what is left** `AftermathTest#andAnOperatorSeesThatBan` is expected to fail.

@@ -17,3 +17,5 @@ A letter that disk format 4 had kept as `held` is read as a dead letter, for an 
 By reading, letters that wait behind a banned player's take up their sender's room, so a busy hub is in the end refused its other letters too.
 
 **Found by** A developer, while mending a neighbouring bug.
+
+**Test of what is left** `BannedLettersTest#norDoesAnotherPlayersLetterInItsChannel` is expected to fail.

@@ -13,3 +13,5 @@
 **Attacked** Only by reading the change, which found nothing.
 
 **Found by** A reviewer who was trying to break the fix of [E12](E12-a-ban-throws-away-accepted-work.md).
+
+**Test of what is left** Poisoned updates are paced, and hold up those behind them, as in [E12](E12-a-ban-throws-away-accepted-work.md). Its case `QuarantineTest#suchABacklogHoldsUpNoOtherPlayersVerdict` is expected to fail.

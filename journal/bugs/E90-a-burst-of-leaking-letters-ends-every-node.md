@@ -17,3 +17,5 @@ What waits there takes up its sender's room for letters. A leak goes on after ea
 **Attacked** By reading: the ban names one player and one method, reaches other regions as his others do, and holds letters without setting them aside. Nothing was found beyond its cost, which is real: one player can keep a shared channel shut for as long as he likes, if he can have its letters stopped for memory.
 
 **Found by** A reviewer who was trying to break the fix of [E32](E32-a-ban-for-memory-sets-sound-letters-aside.md).
+
+**Test of what is left** Leaks can begin on several nodes at once, as in [E91](E91-leaks-on-several-nodes-at-once.md). Its case `BannedLettersTest#norOnSeveralAtOnce` is expected to fail.

@@ -21,3 +21,5 @@ So can those of a region whose join was lost, while it is cut off and no other h
 **Cost** After most of the directory's members restart, new plain names wait for a second or two, or for as long as a region is away. Before, declaring that region's member gone was enough.
 
 **Attacked, before the check** On real processes, with two and with three regions of one node, each node in turn was moved to a copy of its files, and new names were granted after each move. With all moved at once the directory waited, and the runbook's word ended that. `tern status` then suggests `tern accept-loss`, which is refused there. The case that first showed the bug was not run again.
+
+**Test of what is left** `DirectoryGoesBackTest#thatWordDoesNotGiveAwayANameOfTheAbsentRegion` is expected to fail. It gives `tern vouch`.

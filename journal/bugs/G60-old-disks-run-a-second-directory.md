@@ -22,3 +22,5 @@ The line in `HostLoop` that tells the adapter the count has no case, and none of
 The case again asserts that the true directory serves, and now lets no timing fail. Whether it still needs the count of regions or the planner's fix was not tried.
 
 **Found by** A reviewer who had not written the code, in [a second look](../second-look.md).
+
+**Test of what is left** The old directory grants names until it hears of the others, as in [G61](G61-a-second-directory-runs-on.md). Its case `OldDirectoryTest#norIsTheNameGivenToThatRegionItselfBeforeItHearsOfTheOthers` is expected to fail.

@@ -15,3 +15,5 @@ An old median also stands while the one other node's clock agrees with it. So a 
 **Test** `WrongClockTest#aClockThatWasOutvotedStaysSoHoweverLongANodeIsDown` failed in all six cases. `#aClockThatGoesWrongLongAfterANodeWentDownIsOutvotedToo` is for the second rule.
 
 **Found by** A review of [the region's clock](../region-clock.md).
+
+**Test of what is left** `WrongClockTest#norDoesOneThatWasOutvotedOnceTwoNodesRestartWithoutTheThird` is expected to fail.

@@ -11,3 +11,5 @@
 **Left to try** None named.
 
 **Test** `LongBacklogTest`, `CopyMemoryTest` (assert it).
+
+**Test of what is left** `CopyMemoryTest#aCutOffRegionStillAcceptsASmallUpdateOfSuchAView` is expected to fail. It shows the view that is too large.

@@ -12,3 +12,5 @@
 The third disk is the same whether or not they confirmed anything after it, so the group cannot go on by itself. The unnoticed case is [S7](S7-old-disk-beside-a-bad-one.md)'s, which has the proof and the marked cases.
 
 **Test** `EmptyDisksIT#whatOnlyTheDisksThatAreLeftHoldIsBackedUpAndRestored`.
+
+**Test of what is left** What only two bad disks held is on no other, as in [S7](S7-old-disk-beside-a-bad-one.md). Its case `SilentLossesTest#anEmptyDiskStopsAnOldDiskAndALaggard` is expected to fail.

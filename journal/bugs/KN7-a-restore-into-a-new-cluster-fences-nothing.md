@@ -13,3 +13,5 @@
 **Left** Old machines that are started again after the fence, a region that joined after the latest backup, and a lease on suspended clocks. `tern up --restore`, which makes a copy on one machine, fences nothing.
 
 **Test** `RestoreQuestionsTest`.
+
+**Test of what is left** `FencingTest#norIfItsWholeClusterIsStartedAgainBesideItsRestore` is expected to fail. It starts the old machines again.

@@ -13,3 +13,5 @@
 **Attacked** By reading. Its test is as strict as before for the only limit that allows such an update. The simulator still delays what follows from work beside a loop.
 
 **Found by** A reviewer who was trying to break the fix of [L21](L21-the-throttle-refused-regions-that-kept-up.md).
+
+**Test of what is left** `CostlyOrderingTest#norDoesOneThatTakesSecondsAtACopyMoveAShard` is expected to fail.

@@ -29,3 +29,5 @@ Promise 5 allows such a loss, but `./tern promises` excuses one only while the s
 **Found by** A developer, in runs of the lobby workload.
 
 **Since then** an answer [waits for a neighbour's memory](../neighbour-memory.md), and for the disk only in a region of one node, or when no neighbour answers. What is left above applies only there.
+
+**Test of what is left** `ExceptionsAtCopiesTest#norDoesTheFirstCallToACopyThatItsRegionHasNeverUsed` is expected to fail.

@@ -13,3 +13,5 @@
 **Attacked** By reading only. The two cases of `RejoinTest` still demand that the key is applied once, and that the region is not ready.
 
 **Found by** The reviewers of `675720e5`.
+
+**Test of what is left** A view shows a key that its region does not know a second time, as in [M8](M8-one-key-through-two-regions.md). Its case `ExceptionsAtCopiesTest#aKeyThatAnotherRegionHasHadConfirmedIsNotShownTwice` is expected to fail.

@@ -14,3 +14,5 @@ by calls, tracks, inquiries and sockets together.
 **Attacked.** By reading: HTTP requests, tasks and keys use named ids and open no account, so a player's receipts do not use up his 256 numbers. A client that keeps tracking keeps its number. Nothing found.
 
 **Found by** The reviewers of `675720e5`.
+
+**Test of what is left** The lock-out did not reproduce. The limit of 100,000 now counts only the accounts in the header, and a save moves those to pages. In `ManyVerdictsTest#withPagesItTakesThemAllAndItsHeaderStaysSmall` a copy serves 101,000 clients. A copy that cannot be saved meanwhile was not tried.

@@ -28,3 +28,5 @@ Over 7 Mbit/s, of which the steady changes take 30%, the pushes stay large after
 
 **Test** `ThinLinkTest`, whose case of 7 Mbit/s fails without the fix. On real processes, the run that first showed the bug now gives every update its verdict.
 That was on four busy cores, too few for the bench to judge times: a fifth of the cut's updates were resolved later than its 60 s.
+
+**Test of what is left** `ThinLinkTest#verdictsAreThenAsPromptAsBeforeTheCutOverTheThinnerLinkToo` is expected to fail.

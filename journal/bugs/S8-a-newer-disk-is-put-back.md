@@ -37,3 +37,5 @@ And a disk of a later term [was elected, and had two sound ones kept aside](O42-
 A directory of one member on an old disk was kept aside, as it should be. The disks of older releases and damaged lists were only read.
 
 **Found by** The reviewers of `675720e5`.
+
+**Test of what is left** `UnknownTermsTest#orThoughTheGroupWentOnUnderThatReleaseToo` is expected to fail.

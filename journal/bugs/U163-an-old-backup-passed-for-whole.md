@@ -13,3 +13,5 @@
 **Cost** Such a restore needs `--accept-data-loss`.
 
 **Attacked** On real processes, two backups of `675720e5` were restored into new clusters. One without letters was taken as before. One with a letter between multi-instance actors was refused, and with `--accept-data-loss` it was restored with that letter applied once.
+
+**Test of what is left** With `--accept-data-loss`, a letter that went on between two reads is lost or doubled, as in [U7](U7-letter-between-two-reads-of-a-backup.md). Its case `BackupGapsTest#aLetterThatWasConfirmedBeforeTwoSeparateBackupsGetsItsTurn` is expected to fail.

@@ -15,3 +15,5 @@
 **Cost** A shard writes once when its terms change. Disk format 7 adds them to a shard's own row, and a number to an expiry's reminder.
 
 **Test** `AlarmsTest#aShorterTermDoesNotUndoALongerOneThatTheActorSleptThrough`, and `RestoredExpiryTest`.
+
+**Test of what is left** `RestoredExpiryTest#norIfTheBuildWithoutATermIsNotOnRecord` is expected to fail. It hides the build by a restore. One from before disk format 7 leaves just as little trace.

@@ -28,3 +28,5 @@ Disk format 5 and backup format 4 hold the list of those regions, and a heartbea
 By reading, the rewritten case is as strict about the earning as the marked one. It no longer asks the east to serve after skipping a release, but to refuse and say why.
 
 **Found by** The reviewers of `675720e5`.
+
+**Test of what is left** `LongAbsentBuildTest#aFieldIsNotDroppedWhileAnActorHoldsAValueThatWasNeverMoved` is expected to fail.

@@ -20,3 +20,5 @@ prizes too, and `RulesTest.aVoucherThatAnEarlierBuild…` failed without that.
 **No more can be mended.** The earlier build has forgotten such a voucher, so its account is stored exactly as one that never redeemed it.
 
 **Found by** The reviewers of `675720e5`.
+
+**Test of what is left** `RulesTest#norOnceAHundredPrizesHaveFollowedIt` is expected to fail.

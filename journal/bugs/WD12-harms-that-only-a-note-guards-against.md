@@ -13,3 +13,5 @@
 **Left** Putting one actor forward again, after both sides of a trade were put back, asks nothing. For the undated key, see [K16](K16-a-held-attempt-is-applied-again.md).
 
 **Test** `LoginKeysTest#aNodeKnowsWhenItsCertificateExpires`.
+
+**Test of what is left** The undated key has K16's case, `HeldAttemptTest#norIsAnHttpRequestThatBearsNoDate`, which is expected to fail. The last assertion of the case in `RestoredTradesTest` shows an actor being put forward with no question.

@@ -19,3 +19,5 @@ We rejected a look under the old id too, which would keep the unsafe hash in the
 **Left** A subject's receipt of format 3 is looked for under the new id, and its update may then be called lost. Let tentative updates settle before that upgrade. Nothing in such a receipt shows its format.
 
 **Found by** The reviewers of `675720e5`.
+
+**Test of what is left** `RenamedSubjectKeyTest#aReceiptFromBeforeTheUpgradeLeadsToItsVerdict` is expected to fail.

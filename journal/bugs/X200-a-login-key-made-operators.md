@@ -10,3 +10,5 @@ RSA keys of 1,024 bits were taken. Of one key under two `kid`s only the last wor
 **Test** `LoginKeysTest`. The planted bugs `X200-*` put each fault back.
 
 **Remains** A studio whose login service signs with `token-signing.key` itself has given it the operators' key. No node can tell.
+
+**Test of what is left** A node cannot tell who holds the key that it takes for the operators', as in [X223](X223-a-rotation-listed-a-login-key.md). Its case `LoginKeysTest#norDoesSuchAKeyMakeAnAdminBeforeARotation` is expected to fail.

@@ -9,3 +9,5 @@
 **Test** `LoginKeysTest#aRotationDoesNotListAKeyWhosePrivateHalfItNeverHad` failed before. The planted bug `X223-any-old-key-listed` puts it back.
 
 **Remains** Until `tern certs` rewrites such a file, a node takes its only key for the operators', for tokens that name no issuer. [It cannot tell](../token-keys.md).
+
+**Test of what is left** `LoginKeysTest#norDoesSuchAKeyMakeAnAdminBeforeARotation` is expected to fail.

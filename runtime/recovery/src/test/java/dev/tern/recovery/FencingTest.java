@@ -55,6 +55,21 @@ final class FencingTest {
   }
 
   @Test
+  @ExpectedToFail("KN7")
+  void norIfItsWholeClusterIsStartedAgainBesideItsRestore() {
+    drill.confirm("west", append(1));
+    Drill next = new Drill(2, "tern-2", 3, "west");
+    next.choices = it -> it.fencingBy(_ -> drill::powerOff);
+    next.restore("west", drill.backUp(folder));
+    assertThat(next.confirm("west", append(2))).containsExactly(1L, 2L);
+
+    drill.cluster.nodes().forEach(SimNode::start);
+    drill.world.runForMs(60_000);
+
+    assertWestConfirmsNothing();
+  }
+
+  @Test
   void aRegionThatIsOnlyCutOffGoesOnConfirming() {
     cutOffWest();
     drill.world.runForMs(11 * 60_000);

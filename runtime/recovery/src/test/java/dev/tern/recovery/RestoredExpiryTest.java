@@ -15,9 +15,11 @@ import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Three builds have a term, none, and the term again. One actor sleeps through the last two. */
 final class RestoredExpiryTest {
@@ -48,6 +50,27 @@ final class RestoredExpiryTest {
     assertThat(next.call("east", MayflyRef.Requests.books("asleep")).getLast())
         .isInstanceOf(Answer.Confirmed.class);
     assertThat(next.cluster.count(HostStats.Event.ACTOR_DELETED)).isOne();
+  }
+
+  /** As with a build that ran before disk format 7, nothing that is restored shows that build. */
+  @Test
+  @ExpectedToFail("U2009")
+  void norIfTheBuildWithoutATermIsNotOnRecord(@TempDir Path folder) {
+    Drill old = new Drill(1, "tern", 0, "east");
+    deploy(old, TERM_MS);
+    old.call("east", MayflyRef.Requests.touch("asleep"));
+    BackupFolder backup = old.backUp(folder);
+    deploy(old, 0);
+    deploy(old, TERM_MS);
+    old.world.runForMs(2 * TERM_MS);
+    assertThat(old.cluster.count(HostStats.Event.ACTOR_DELETED)).as("with no restore").isZero();
+
+    Drill next = new Drill(2, "tern-2", 1, "east");
+    deploy(next, TERM_MS);
+    next.restore("east", backup);
+    next.world.runForMs(2 * TERM_MS);
+
+    assertThat(next.cluster.count(HostStats.Event.ACTOR_DELETED)).isZero();
   }
 
   private static void deploy(Drill drill, long termMs) {

@@ -301,6 +301,15 @@ final class LoginKeysTest {
   }
 
   @Test
+  @ExpectedToFail("X200, X223")
+  void norDoesSuchAKeyMakeAnAdminBeforeARotation() throws Exception {
+    write("token-keys.json", login);
+    String token = signed(login, null, "admin");
+
+    assertThatThrownBy(() -> rolesOf(token, "")).isInstanceOfAny(BadConfig.class, Invalid.class);
+  }
+
+  @Test
   void anOperatorsKeyIsRefusedForALoginService() throws Exception {
     write("login.json", ownKey());
 

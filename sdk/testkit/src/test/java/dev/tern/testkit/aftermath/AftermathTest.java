@@ -172,6 +172,19 @@ final class AftermathTest {
   }
 
   @Test
+  @ExpectedToFail("E22")
+  void andAnOperatorSeesThatBan() {
+    Town town = new Town(1);
+    SimClient rogue = town.player(0, "rogue");
+    for (int i = 0; i < 20; i++) {
+      var _ = rogue.caller().watch(PouchRef.Requests.peek("own", i, true), _ -> {});
+      town.world.runForMs(1000);
+    }
+
+    assertThat(town.bans().toString()).contains("rogue");
+  }
+
+  @Test
   void soIsOneOnWhoseCallsAnInterceptorIsStopped() {
     Town town = new Town(1, call -> Stall.stopIf(call.key().equals("baffling")));
     SimClient rogue = town.player(0, "rogue");

@@ -149,6 +149,25 @@ final class WrongClockTest {
     assertThat(fired(town)).isZero();
   }
 
+  @Test
+  @ExpectedToFail("K221")
+  void norDoesOneThatWasOutvotedOnceTwoNodesRestartWithoutTheThird() {
+    Town town = new Town(1, 3);
+    remindAll(town, HOUR_MS);
+    node(town, 0).process().stepWallClock(2 * HOUR_MS);
+    town.world.runForMs(2 * SETTLED_MS);
+    node(town, 2).crash();
+
+    node(town, 0).crash();
+    node(town, 1).crash();
+    node(town, 0).setClockErrorMs(2 * HOUR_MS);
+    node(town, 0).start();
+    node(town, 1).start();
+    town.world.runForMs(2 * SETTLED_MS);
+
+    assertThat(fired(town)).isZero();
+  }
+
   /** No clock is wrong, but what the others tell is old when it comes. */
   @Test
   void slowLinksSetNoClockBack() {

@@ -10,6 +10,7 @@ import dev.tern.core.shard.HostStats;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a cut-off region accepts must fit its host, which has 32 MiB for copies, and the next. */
 final class CopyMemoryTest {
@@ -39,6 +40,19 @@ final class CopyMemoryTest {
 
     vaults.heal();
     assertThat(vaults.world.runUntil(() -> accepted.getLast().size() == 2, 60_000)).isTrue();
+    assertThat(vaults.ask(VaultRef.Requests.enter(KEY))).isInstanceOf(Answer.Tentative.class);
+  }
+
+  @Test
+  @ExpectedToFail("KN22")
+  void aCutOffRegionStillAcceptsASmallUpdateOfSuchAView() {
+    vaults.partition();
+    for (int i = 0; i < 140; i++) {
+      vaults.submit(vaults.away, VaultRef.Requests.keep(KEY, new byte[100_000]));
+      vaults.world.runForMs(20);
+    }
+    vaults.world.runForMs(3000);
+
     assertThat(vaults.ask(VaultRef.Requests.enter(KEY))).isInstanceOf(Answer.Tentative.class);
   }
 

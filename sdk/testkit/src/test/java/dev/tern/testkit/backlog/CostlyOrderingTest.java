@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Updates that cost their copy nothing, and their sequencer, in another region, a great deal. */
 final class CostlyOrderingTest {
@@ -99,6 +100,20 @@ final class CostlyOrderingTest {
     world.runForMs(30_000);
 
     assertThat(decided).isEqualTo(1);
+    assertThat(cluster.count(HostStats.Event.SHARD_OPENED)).isEqualTo(opened);
+  }
+
+  @Test
+  @Tag(LONG_LIMIT)
+  @ExpectedToFail("L24")
+  void norDoesOneThatTakesSecondsAtACopyMoveAShard() {
+    SimClient atHome = home.connect(CallerSettings.defaults());
+    world.runForMs(1000);
+    long opened = cluster.count(HostStats.Event.SHARD_OPENED);
+
+    atHome.caller().call(ponder(2000), _ -> {});
+    world.runForMs(30_000);
+
     assertThat(cluster.count(HostStats.Event.SHARD_OPENED)).isEqualTo(opened);
   }
 

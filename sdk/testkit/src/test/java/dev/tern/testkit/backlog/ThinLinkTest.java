@@ -15,8 +15,10 @@ import dev.tern.testkit.world.SimLinks;
 import dev.tern.testkit.world.World;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A link that carries an actor's steady changes, and needs over a second for its whole state. */
 final class ThinLinkTest {
@@ -55,6 +57,12 @@ final class ThinLinkTest {
     playAbroad(70);
 
     assertThat(unconfirmed).isLessThan(secondsToAVerdict * UPDATES_A_SECOND);
+  }
+
+  @Test
+  @ExpectedToFail("M903")
+  void verdictsAreThenAsPromptAsBeforeTheCutOverTheThinnerLinkToo() {
+    theBacklogOfACutDrainsWhilePlayGoesOn(7, 2);
   }
 
   private void playAbroad(int seconds) {

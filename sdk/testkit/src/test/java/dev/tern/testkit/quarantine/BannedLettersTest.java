@@ -273,6 +273,17 @@ final class BannedLettersTest extends Casino {
   }
 
   @Test
+  @ExpectedToFail("E32")
+  void norDoesAnotherPlayersLetterInItsChannel() {
+    sendToArriveAfterALeak();
+
+    call(honest, TableRef.Requests.relay("hub", "t", false));
+    world.runForMs(60_000);
+
+    assertThat(moves("t")).isPositive();
+  }
+
+  @Test
   void heCanHoldUpNoFurtherChannelFromAnyRegion() {
     leak(rogue);
 

@@ -6,6 +6,7 @@ import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
 import dev.tern.core.access.Role;
+import dev.tern.core.quarantine.Ban;
 import dev.tern.core.quarantine.Quarantine;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimNode;
@@ -89,6 +90,28 @@ final class QuarantineTest extends Casino {
     assertThat(answers.stream().filter(Answer.Rejected.class::isInstance)).hasSize(200);
     assertThat(stops()).as("each at the sequencer, and one twice in rebases").isEqualTo(202);
     assertThat(call(abroad, enter(false))).isInstanceOf(Answer.Confirmed.class);
+  }
+
+  @Test
+  @ExpectedToFail("E12, E35")
+  void suchABacklogHoldsUpNoOtherPlayersVerdict() {
+    SimClient abroad = connect(away, "abroad");
+    SimClient bystander = connect(away, "bystander");
+    call(honest, enter(false));
+    call(abroad, enter(false));
+    SimLinks.Cut cut = (from, to) -> !from.region().equals(to.region());
+    cluster.links().add(cut);
+    call(honest, HallRef.Requests.arm("h", true));
+    IntStream.range(0, 200).forEach(_ -> abroad.caller().call(enter(true), _ -> {}));
+    world.runForMs(3000);
+    List<Answer> answers = new ArrayList<>();
+    bystander.caller().call(enter(false), answers::add);
+    world.runForMs(1000);
+
+    cluster.links().remove(cut);
+    world.runForMs(5000);
+
+    assertThat(answers).hasExactlyElementsOfTypes(Answer.Tentative.class, Answer.Confirmed.class);
   }
 
   @Test
@@ -224,6 +247,17 @@ final class QuarantineTest extends Casino {
     world.runForMs(10_000);
 
     assertThat(call(rogue, move("t", false))).isInstanceOf(Answer.Confirmed.class);
+  }
+
+  @Test
+  @ExpectedToFail("E13")
+  void aPlayerCannotGoOnCausingStopsByWaitingForThat() {
+    for (int round = 0; round < 3; round++) {
+      IntStream.range(0, 3).forEach(_ -> call(rogue, move("t", true)));
+      world.runForMs(Ban.LASTS_MS);
+    }
+
+    assertThat(stops()).isLessThan(9);
   }
 
   @Test

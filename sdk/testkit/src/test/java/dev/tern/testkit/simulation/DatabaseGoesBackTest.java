@@ -153,6 +153,16 @@ final class DatabaseGoesBackTest {
     it.confirm(4);
   }
 
+  @Test
+  @ExpectedToFail("S131")
+  void aRegionOfTwoGoesOnWhileOneOfThemIsDown() {
+    DatabaseRegion it = new DatabaseRegion(2);
+    it.others().forEach(SimNode::crash);
+    it.world.runForMs(10_000);
+
+    assertThat(it.append(3)).isInstanceOf(Answer.Confirmed.class);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
   void orUntilAnOperatorHasVouchedWhichOutlastsARestart(int loops) {

@@ -36,6 +36,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The directory of three regions starts cold, and its log may lack its last entries (G160). */
 final class DirectoryGoesBackTest {
@@ -229,6 +230,23 @@ final class DirectoryGoesBackTest {
 
     directory.coldStart();
     assertThat(world.runUntil(() -> !directory.check().unfinished(), 20_000)).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail("G160")
+  void thatWordDoesNotGiveAwayANameOfTheAbsentRegion() {
+    append(south, "ana", 1);
+    coldStartWithout(south);
+    directory.goBackTo(beforeNanos);
+    world.runForMs(8000);
+    nodeOf(west).vouch();
+    insist(east, SingleProbeRef.Requests.look("bo"));
+
+    Answer meanwhile = once(east, SingleProbeRef.Requests.append("ana", 2, 0));
+
+    if (meanwhile instanceof Answer.Confirmed) {
+      assertThat(logIn(meanwhile)).containsExactly(1L, 2L);
+    }
   }
 
   @Test

@@ -191,6 +191,20 @@ final class ExceptionsAtCopiesTest implements StoppableType.Judge {
     }
   }
 
+  @Test
+  @ExpectedToFail("L61")
+  void norDoesTheFirstCallToACopyThatItsRegionHasNeverUsed() {
+    scenario.settled(scenario.inWest, MultiProbeRef.Requests.append("unused", 0, 0));
+    scenario.east.store().slowDown(900);
+    long beganMs = world.millis();
+
+    assertThat(scenario.call(scenario.inEast, MultiProbeRef.Requests.append("unused", 1, 0)))
+        .first()
+        .isInstanceOf(Answer.Tentative.class);
+
+    assertThat(world.millis() - beganMs).as("159 ms on a sound disk").isLessThan(500);
+  }
+
   /** The store is in touch again at once, and would pass a fence check. */
   @Test
   void norForOneToWhichACommitHasToBeSentAgain() {

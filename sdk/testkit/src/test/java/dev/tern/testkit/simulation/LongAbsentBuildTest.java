@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A machine that was down for two releases comes back as it was, with its old disk and jar. */
 final class LongAbsentBuildTest {
@@ -230,6 +231,22 @@ final class LongAbsentBuildTest {
     restart(MOVED, west.nodes().subList(0, 1));
 
     assertThat(west.nodes()).allMatch(SimNode::ready);
+  }
+
+  @Test
+  @ExpectedToFail("U4, D204")
+  void aFieldIsNotDroppedWhileAnActorHoldsAValueThatWasNeverMoved() {
+    assertThat(cluster.awaitReady(20_000)).isTrue();
+    world.runForMs(3000);
+    earn("idle");
+    restart(MOVING, west.nodes());
+
+    restart(MOVED, west.nodes());
+    if (west.nodes().stream().noneMatch(SimNode::ready)) {
+      restart(MOVING, west.nodes());
+    }
+
+    assertThat(earn("idle")).isEqualTo(200);
   }
 
   private static void assertStopsServing(

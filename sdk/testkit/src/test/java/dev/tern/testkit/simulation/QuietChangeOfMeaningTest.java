@@ -18,6 +18,7 @@ import dev.tern.testkit.cluster.Wiring;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Builds that the schema check admits, and values that it has no say in, which lose data. */
 final class QuietChangeOfMeaningTest {
@@ -131,6 +132,20 @@ final class QuietChangeOfMeaningTest {
     scenario.heal();
     scenario.world.runForMs(10_000);
     assertThat(result(log, settled(log.withView(View.LATEST)))).isEqualTo("vvvvvvv");
+  }
+
+  @Test
+  @ExpectedToFail("D20")
+  void thatViewCanBeReadThoughNoUpdateHasBeenRejected() {
+    ActorType<?> board = spoilableBoard(Instances.MULTI);
+    scenario.deploy(new Catalog(List.of(board)));
+    settled(request(board, "visit"));
+    scenario.settled(scenario.inEast, request(board, "visit"));
+    scenario.partition();
+    scenario.call(scenario.inEast, request(board, "spoil"));
+
+    assertThat(scenario.call(scenario.inEast, request(board, "log")))
+        .hasExactlyElementsOfTypes(Answer.Tentative.class);
   }
 
   private Object tentativeResult(Request query) {

@@ -14,6 +14,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A value is saved if loading makes it again just as it was, and otherwise it is not. */
 final class RemadeByLoadingTest {
@@ -68,6 +69,16 @@ final class RemadeByLoadingTest {
 
     assertThat(call(shelf, "fill")).isInstanceOf(Answer.Confirmed.class);
     assertThat(useAfterLoading(shelf)).isEqualTo(shown);
+  }
+
+  @Test
+  @ExpectedToFail("D121")
+  void alsoBesideAValueThatAnAccessorHides() {
+    String both =
+        "record Pin(int n) { public int n() { return 0; } } record Both(Price price, Pin pin) {} Both";
+
+    assertThat(call(shelf(both, "new Both(new Price(7), new Pin(4))", ""), "fill"))
+        .isInstanceOf(Answer.Confirmed.class);
   }
 
   @ParameterizedTest
