@@ -49,7 +49,7 @@ At first a coordinator forgot a trade once all had applied it. A restore then to
 | Undo the survivors' parts | They have been confirmed and built on, and no update has an inverse. |
 | Store each part's delta | It fits only the very state that it was made from, which is lost. |
 | A record of the whole trade among each actor's stored outcomes | Built first, since moves, leaves, backups and expiry already handle those. But 50 trades a second make 7 GB a week under one actor. Its move would take half an hour, and every failover and every ten minutes would read it all. |
-| The same in a range of keys of their own, and a ring of 65,536 for each actor | Chosen. They are swept twice a day. A restore names an actor whose ring is full. |
+| The same in a range of keys of their own, and a ring of 65,536 for each actor | Chosen. They are swept twice a day. A restore is refused, unless the loss is accepted, if a ring has dropped a record since the backup. |
 
 A part is missing if its generation and version are later than those of the restored state. Versions alone repeat after a restore, and dates can be wrong.
 It is run again in the batch that installs the actor, so an interrupted restore cannot run it twice. A first draft ran it after `install`, which had already woken the waiting calls: an `Inquiry` among them would have dropped a committed hold.

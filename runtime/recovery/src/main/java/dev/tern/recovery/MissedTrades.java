@@ -7,6 +7,7 @@ import dev.tern.core.trade.TradeRecord;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
@@ -53,11 +54,30 @@ final class MissedTrades {
   /** Names each of them for the operator. */
   void report(Consumer<String> line) {
     for (TradeRecord trade : missed.values()) {
-      boolean redone =
-          sent.containsKey(trade.round())
-              && (stored.holds(trade) || trade.shareOf(actor).canRunAgain());
-      line.accept(line(trade, actor, redone ? "is run again" : "is missing; mend it by hand"));
+      line.accept(
+          line(trade, actor, isRedone(trade) ? "is run again" : "is missing; mend it by hand"));
     }
+  }
+
+  /** A line for the operator, if the actor cannot be given all of its parts. */
+  Optional<String> loss() {
+    long lacking = missed.values().stream().filter(it -> !isRedone(it)).count();
+    return lacking == 0
+        ? Optional.empty()
+        : Optional.of(
+            "'%s' would lack its parts of %d trades, which are too many or too large to be run again."
+                .formatted(actor.key(), lacking));
+  }
+
+  /** False if an actor with these trades can be given them all, however far it goes back. */
+  static boolean mayNotFit(ActorId actor, List<TradeRecord> trades) {
+    return trades.stream().anyMatch(it -> !it.shareOf(actor).canRunAgain())
+        || trades.stream().mapToLong(it -> it.toBytes().length).sum() >= MOST_SENT_BYTES;
+  }
+
+  private boolean isRedone(TradeRecord trade) {
+    return sent.containsKey(trade.round())
+        && (stored.holds(trade) || trade.shareOf(actor).canRunAgain());
   }
 
   static String line(TradeRecord trade, ActorId actor, String fate) {

@@ -14,6 +14,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -296,13 +297,16 @@ public final class Restore {
     Instant oldest =
         Instant.ofEpochMilli(envoy.loop().wallMs())
             .minus(Duration.ofSeconds(StoredOutcome.LASTING_S));
+    return latestStart(used, lost).filter(oldest::isAfter).isPresent();
+  }
+
+  /** Stopped disks do not count, since they may be of any age. */
+  private static Optional<Instant> latestStart(List<Source> used, Topology.Region lost) {
     return used.stream()
         .map(Source::manifest)
-        .filter(it -> it.regions().contains(lost.id()))
+        .filter(it -> !it.stopped() && it.regions().contains(lost.id()))
         .map(BackupManifest::startedAt)
-        .max(Comparator.naturalOrder())
-        .filter(oldest::isAfter)
-        .isPresent();
+        .max(Comparator.naturalOrder());
   }
 
   /**
@@ -430,7 +434,43 @@ public final class Restore {
                     .addBackedUpTrades(trades)
                     .thenCompose(_ -> trades.askSurvivors(envoy, frozen, shard, erasures)),
             _ -> {})
-        .thenRun(() -> trades.reportGaps(progress));
+        .thenCompose(_ -> checkTrades(frozen, backups, progress));
+  }
+
+  /**
+   * Refuses to tear trades for want of room, since a later backup may yet avoid that. A region that
+   * has no backup has been given up, and a new cluster has fenced the old one by now.
+   */
+  private CompletableFuture<Void> checkTrades(
+      Topology frozen, BackupSelection backups, Consumer<String> progress) {
+    List<Optional<Instant>> backedUp =
+        LostRegions.open(frozen).stream().map(it -> latestStart(backups.used(), it)).toList();
+    Instant earliest =
+        Collections.min(backedUp.stream().map(it -> it.orElse(Instant.EPOCH)).toList());
+    if (acceptsLoss || frozen.awaitsDirectory() || backedUp.stream().allMatch(Optional::isEmpty)) {
+      trades.gaps().since(earliest).forEach(progress);
+      return CompletableFuture.completedFuture(null);
+    }
+    Set<String> losses = new TreeSet<>(trades.gaps().since(earliest));
+    return ShardSweep.run(
+            envoy.loop(),
+            "check the trades of",
+            shard ->
+                trades.of(shard).entrySet().stream()
+                        .anyMatch(it -> MissedTrades.mayNotFit(it.getKey(), it.getValue()))
+                    ? new ShardRestore(envoy, frozen, shard, backups, false, _ -> {})
+                        .findTornTrades(trades, erasures)
+                        .thenAccept(losses::addAll)
+                    : CompletableFuture.runAsync(() -> {}, envoy.loop()::execute),
+            _ -> {})
+        .thenRun(
+            () -> {
+              if (!losses.isEmpty()) {
+                throw new RecoveryFailed(
+                    String.join("\n", losses)
+                        + "\nThis attempt restored no actor, and none can move until a restore has ended. Add a later backup, if there is one. To leave those trades half applied, repeat tern restore with --accept-data-loss.");
+              }
+            });
   }
 
   /** What was settled holds only if no region has been lost since, and no other attempt begun. */

@@ -231,16 +231,26 @@ final class ShardRestore {
 
   /** Actors go in before any pointer to them, so that a repeat finds whatever is pointed at. */
   CompletableFuture<Restore.Tally> carryOut(TradeLedger trades, Erasures erasures) {
-    trades.of(shard).forEach(this::consider);
-    return gather()
-        .thenRun(
-            () -> dossiers.forEach((actor, dossier) -> decide(actor, dossier, trades, erasures)))
+    return plan(trades, erasures)
         .thenRun(() -> trades.reportDoubts(shard, missedTrades, progress))
         .thenCompose(_ -> ShardSweep.together(survivors, this::installActors))
         .thenCompose(_ -> ShardSweep.together(survivors, this::installTraders))
         .thenCompose(_ -> ShardSweep.together(survivors, this::settleCopies))
         .thenCompose(_ -> ShardSweep.together(survivors, this::installPointers))
         .thenApply(_ -> tally);
+  }
+
+  /** In place of {@link #carryOut}: names the actors that it would leave without some parts. */
+  CompletableFuture<List<String>> findTornTrades(TradeLedger trades, Erasures erasures) {
+    return plan(trades, erasures)
+        .thenApply(_ -> missedTrades.values().stream().flatMap(it -> it.loss().stream()).toList());
+  }
+
+  private CompletableFuture<Void> plan(TradeLedger trades, Erasures erasures) {
+    trades.of(shard).forEach(this::consider);
+    return gather()
+        .thenRun(
+            () -> dossiers.forEach((actor, dossier) -> decide(actor, dossier, trades, erasures)));
   }
 
   private CompletableFuture<Void> survey(Witness witness) {

@@ -9,7 +9,6 @@ import dev.tern.core.recovery.RecoveryRequest;
 import dev.tern.core.recovery.RecoveryResponse;
 import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.shard.StoredOutcome;
-import dev.tern.core.shard.TradeRows;
 import dev.tern.core.store.Store;
 import dev.tern.core.trade.TradeRecord;
 import java.util.ArrayList;
@@ -18,7 +17,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -67,7 +65,7 @@ final class TradeLedger {
 
   private final Map<Integer, Map<ActorId, List<TradeRecord>>> byShard = new HashMap<>();
 
-  private final Map<ActorId, LongSummaryStatistics> numbers = new LinkedHashMap<>();
+  private final RecordGaps gaps = new RecordGaps();
 
   /** Adds what the surviving regions have in one shard, once no actor can move between them. */
   CompletableFuture<Void> askSurvivors(
@@ -121,8 +119,8 @@ final class TradeLedger {
     var kept = (Answer.Confirmed) StoredOutcome.read(row.value()).answer();
     TradeRecord trade = TradeRecord.read(new Input(Objects.requireNonNull(kept.result())));
     ActorId keeper = StoreKeys.actorOf(row.key());
-    numbers.computeIfAbsent(keeper, _ -> new LongSummaryStatistics()).accept(kept.version());
     Found found = rounds.computeIfAbsent(trade.round(), _ -> index(trade));
+    gaps.add(keeper, kept.version(), found.trade);
     found.recorded |= found.bitOf(keeper);
     return found;
   }
@@ -192,18 +190,8 @@ final class TradeLedger {
         .toList();
   }
 
-  /**
-   * Names the actors whose records may have made room for later ones before their week was over.
-   */
-  void reportGaps(Consumer<String> line) {
-    numbers.forEach(
-        (actor, seen) -> {
-          if (seen.getMax() - seen.getMin() + 1 >= TradeRows.MOST_OF_AN_ACTOR) {
-            line.accept(
-                "'%s' has records of only its last %d trades. Any that it made between the backup and those may lack their other parts; check what its trades conserve."
-                    .formatted(actor.key(), TradeRows.MOST_OF_AN_ACTOR));
-          }
-        });
+  RecordGaps gaps() {
+    return gaps;
   }
 
   /** The trades of each of a shard's actors. */

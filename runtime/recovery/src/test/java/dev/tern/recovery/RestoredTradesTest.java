@@ -17,11 +17,7 @@ import dev.tern.core.effects.DeadLetterOrder;
 import dev.tern.core.effects.DeadLetterOrder.Action;
 import dev.tern.core.shard.HostStats;
 import dev.tern.core.shard.StoreKeys;
-import dev.tern.core.shard.StoredOutcome;
-import dev.tern.core.shard.TradeRows;
 import dev.tern.core.state.StateRestore;
-import dev.tern.core.store.Store;
-import dev.tern.core.trade.TradeRecord;
 import dev.tern.testkit.trades.Merchant;
 import dev.tern.testkit.trades.Merchant.Leg;
 import dev.tern.testkit.trades.MerchantRef;
@@ -250,6 +246,11 @@ final class RestoredTradesTest {
     decideUnheardInEast(drill, deal(1, 30, SOUTH, EAST, WEST));
 
     lose(drill, "south");
+    assertThatThrownBy(() -> drill.restore("west", backup))
+        .hasMessageStartingWith("'m2' would lack its parts of")
+        .hasMessageContaining("--accept-data-loss");
+    assertThat(drill.restoreProgress).noneMatch(it -> it.startsWith("Trade"));
+    drill.acceptsLoss = true;
     drill.restore("west", backup);
 
     assertThat(drill.restoreProgress).anyMatch(it -> it.endsWith("mend it by hand."));
@@ -402,22 +403,6 @@ final class RestoredTradesTest {
 
     assertThat(List.of(gold(drill, "west", neighbour), gold(drill, "west", SOUTH)))
         .containsExactly(50L, 150L);
-  }
-
-  @Test
-  void anActorWhoseRecordsHaveComeFullCircleIsNamed() {
-    TradeLedger ledger = new TradeLedger();
-    List<String> lines = new ArrayList<>();
-    for (long number : List.of(7, TradeRows.MOST_OF_AN_ACTOR + 5, TradeRows.MOST_OF_AN_ACTOR + 6)) {
-      assertThat(lines).isEmpty();
-      Answer kept = new Answer.Confirmed(number, new TradeRecord(number, List.of()).toBytes());
-      ledger.add(
-          new Store.Entry(
-              StoreKeys.trade(idOf(0), number), new StoredOutcome(0, 0, kept).toBytes()));
-      ledger.reportGaps(lines::add);
-    }
-
-    assertThat(lines).singleElement().asString().startsWith("'m0' has records of only");
   }
 
   private static Drill withOneInEachRegion() {

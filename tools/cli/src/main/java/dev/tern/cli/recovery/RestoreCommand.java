@@ -71,7 +71,7 @@ public final class RestoreCommand implements Runnable {
   @Option(
       names = "--accept-data-loss",
       description =
-          "Give up the fields that were dropped since a backup, trades that are over a week old, tentative updates that cannot be ordered, and in a new cluster the letters that passed between separate backups. Also use the disks of a site that a promotion gave up.")
+          "Give up the fields that were dropped since a backup, trades that are over a week old or too many for one actor, tentative updates that cannot be ordered, and in a new cluster the letters that passed between separate backups. Also use the disks of a site that a promotion gave up.")
   boolean acceptsLoss;
 
   /** What becomes of the cluster that a new one replaces. */
