@@ -58,6 +58,7 @@ Once shards finished tasks by themselves, we asked whether they could finish res
 
 A live backup can hold either, for it holds letters back and not tasks' calls. So can stopped disks, for the one disk that is left of a group cannot know that it lacks nothing. The old command ran the same risk in a group that had lost nothing.
 A task would be safe if its own group and all its callees' had kept two disks. But on three nodes every group loses the same two, and a task's next callee is not known before it runs. So such tasks stay in doubt, and are listed.
+Some whose own actor survived are [now finished](bugs/KN5-a-restore-finishes-no-task-that-had-begun.md).
 
 ## Letters and reminders
 

@@ -91,6 +91,6 @@ once in twenty and is not caught would then have rejected one task in twenty. No
 
 ## What is left
 
-- Every task that is unfinished at a restore is stuck, in all regions, since Tern does not know which actors it called went back.
+- A task that has heard from another actor and is unfinished at a restore is [stuck](bugs/KN5-a-restore-finishes-no-task-that-had-begun.md), in all regions, since Tern does not know which actors went back.
 - A long cut keeps a mark in memory for each task that waits, and a host that is [full of them](bugs/E222-unfinished-tasks-had-no-bound.md) refuses new tasks.
 - A task of an older disk format has no mark until a caller retries it.

@@ -74,6 +74,11 @@ final class OwnedTaskStorage implements TaskStorage {
   }
 
   @Override
+  public boolean hasSurvivedSince(int era) {
+    return home.location().era() <= era;
+  }
+
+  @Override
   public boolean isCurrent() {
     return home.houses(resident);
   }

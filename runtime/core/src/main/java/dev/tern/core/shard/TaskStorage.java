@@ -22,6 +22,9 @@ public interface TaskStorage {
    */
   boolean mayLackRecords(int knownEra);
 
+  /** Whether it is certain that no restore after this era has taken the actor back. */
+  boolean hasSurvivedSince(int era);
+
   /** False for good once the records have begun to be passed on to another region. */
   boolean isCurrent();
 
@@ -68,6 +71,11 @@ public interface TaskStorage {
 
       @Override
       public boolean mayLackRecords(int knownEra) {
+        return false;
+      }
+
+      @Override
+      public boolean hasSurvivedSince(int era) {
         return false;
       }
 

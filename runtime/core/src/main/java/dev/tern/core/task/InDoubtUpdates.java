@@ -64,6 +64,11 @@ final class InDoubtUpdates {
     return byCall.isEmpty();
   }
 
+  /** Whether the log allows that an attempt at this update has taken effect. */
+  boolean mayHaveArrived(TaskCall update) {
+    return byCall.get(update.number) instanceof InDoubtUpdate it && !it.isTakenBack();
+  }
+
   /** The region that may have taken a logged update. */
   int regionOf(TaskCall update) {
     return Objects.requireNonNull(byCall.get(update.number)).region();

@@ -86,6 +86,9 @@ final class TaskCall {
   /** Whether the code gave it an idempotency key, which a new task would give it again. */
   boolean hasOwnKey;
 
+  /** Whether it is a query or an update of the task's own single-instance actor, and no trade. */
+  boolean staysHome;
+
   /** Whether it calls another task. */
   boolean callsTask;
 
@@ -161,6 +164,14 @@ final class TaskCall {
 
   boolean updates() {
     return kind == Kind.UPDATE || kind == Kind.REGIONAL_UPDATE;
+  }
+
+  /**
+   * Whether all that this update does is in one state with its outcome. If a restore takes that
+   * back, the update is as good as never made.
+   */
+  boolean goesBackWhole() {
+    return kind == Kind.UPDATE && soleCallee != null && !hasOwnKey;
   }
 
   boolean underWay() {

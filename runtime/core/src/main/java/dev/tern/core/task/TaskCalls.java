@@ -207,14 +207,16 @@ final class TaskCalls implements TaskContext {
     content.writeInt(request.method().id()).writeLong(request.ifVersion());
     content.writeString(Objects.requireNonNullElse(request.idempotencyKey(), ""));
     content.writeByte(request.view().ordinal());
+    boolean multi = request.method().type().instances() == Instances.MULTI;
+    boolean home = !multi && callee.equals(call.actor());
     if (request.method().kind() == ActorMethod.Kind.QUERY) {
       read(
           new CallContent(Kind.READ, content, request),
+          home,
           then -> caller.query(request, 0, then),
           watched);
       return;
     }
-    boolean multi = request.method().type().instances() == Instances.MULTI;
     boolean toCopy = multi && request.method().kind() == ActorMethod.Kind.UPDATE;
     boolean toTask = request.method().kind() == ActorMethod.Kind.TASK;
     TaskCall update =
@@ -236,6 +238,7 @@ final class TaskCalls implements TaskContext {
     boolean reachesOthers =
         toTask || method == TradePart.METHOD || request.method().type().hasEffects(method);
     update.soleCallee = reachesOthers ? null : callee;
+    update.staysHome = home && !toTask && method != TradePart.METHOD;
     update.birthRegion = callee.birthRegion();
     update.needsResult = request.method().result() != Shape.Primitive.VOID;
     onCall.accept(update);
@@ -285,7 +288,7 @@ final class TaskCalls implements TaskContext {
   @Override
   public void inquire(String receipt, Consumer<Answer> listener) {
     CallContent content = new CallContent(Kind.READ, new Output().writeString(receipt), null);
-    read(content, then -> caller.inquire(receipt, then), listener);
+    read(content, false, then -> caller.inquire(receipt, then), listener);
   }
 
   @Override
@@ -344,8 +347,13 @@ final class TaskCalls implements TaskContext {
   }
 
   private void read(
-      CallContent content, Consumer<Consumer<Answer>> sender, Consumer<Answer> listener) {
-    onCall.accept(number(content, (_, then) -> sender.accept(then), listener, _ -> {}));
+      CallContent content,
+      boolean home,
+      Consumer<Consumer<Answer>> sender,
+      Consumer<Answer> listener) {
+    TaskCall asked = number(content, (_, then) -> sender.accept(then), listener, _ -> {});
+    asked.staysHome = home;
+    onCall.accept(asked);
   }
 
   /** {@code inTurn} does what depends on the calls before this one. */

@@ -75,6 +75,10 @@ final class TaskLog {
 
   private Origin origin;
   private int length;
+
+  /** How many of the {@link #earlier} steps are from before the latest restore. */
+  private int outlivedRestore;
+
   private Vintage vintage = Vintage.ALL_AWAITED;
 
   /** The first run's, if the task numbers its updates. */
@@ -151,6 +155,17 @@ final class TaskLog {
   /** The steps that {@link #load} found. */
   List<TaskStep> earlier() {
     return earlier;
+  }
+
+  /** Whether one of those is from before a restore, which left the task's own actor as it was. */
+  boolean predatesRestore(int step) {
+    return step < outlivedRestore;
+  }
+
+  /** The answer for a task that rests on something which a restore may have undone. */
+  Answer outdated() {
+    shard.site().stats().add(HostStats.Event.OUTCOME_OUTDATED);
+    return UnfinishedTaskAnswers.OUTDATED;
   }
 
   /** False for a task of disk format 4 or older, in which not every postmark was checked. */
@@ -346,7 +361,8 @@ final class TaskLog {
             then.accept(length == 0 ? objectionToFirstRun() : null);
             return;
           }
-          Answer found = answerFrom(memory);
+          boolean outlived = memory.outdatedIn(era()) && storage.hasSurvivedSince(memory.era());
+          Answer found = outlived ? memory.answerTo(call) : answerFrom(memory);
           if (found instanceof Answer.Confirmed stored) {
             Input in = new Input(Objects.requireNonNull(stored.result()));
             if (length++ == 0) {
@@ -371,6 +387,12 @@ final class TaskLog {
             }
             floor = in.remaining() > 0 ? in.readVarLong() : call.floor();
             earlier.add(step);
+            outlivedRestore = outlived ? length : outlivedRestore;
+            if (outlived && earlier.getFirst().digest() == null) {
+              // An earlier release finished no such task, so it may have been mended by hand.
+              then.accept(outdated());
+              return;
+            }
             amending = step.isAmendment() && step.sent().generation() == storage.generation();
             loadStep(then);
           } else {
@@ -463,9 +485,7 @@ final class TaskLog {
     if (!record.outdatedIn(era())) {
       return record.answerTo(call);
     }
-    shard.site().stats().add(HostStats.Event.OUTCOME_OUTDATED);
-    return new Answer.InDoubt(
-        "a lost region has been restored since this task ran, which may have undone some of its updates; read the actors, and if need be run it under a new key");
+    return outdated();
   }
 
   private int era() {

@@ -4,6 +4,7 @@ import dev.tern.api.spi.Answer;
 import dev.tern.core.shard.HostStats;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.task.TaskStep.Told;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * Tells a run's code what earlier runs were told, and checks that it makes the same calls. It
  * leaves out a failure that turned out to be uncaught, and one whose call has had another answer
  * since.
+ *
+ * <p>It does not know which other actors a restore has taken back. So it goes on from an earlier
+ * step only if that heard from none, and each update that it left open is safe either way.
  */
 final class TaskReplay {
   /** The run that is catching up. */
@@ -33,21 +37,32 @@ final class TaskReplay {
   private final List<TaskStep> steps;
   private final TaskCalls code;
   private final StepWriter writer;
+  private final InDoubtUpdates exposures;
   private final RunCloser closer;
   private final Run run;
 
   /** By a call's number, how many of its answers are still to come. */
   private final Map<Integer, Integer> answersLeft = new HashMap<>(0);
 
+  /** The calls that were made before a restore. */
+  private final List<TaskCall> beforeRestore = new ArrayList<>(0);
+
   private boolean hasWithheld;
 
   TaskReplay(
-      Shard shard, TaskLog log, TaskCalls code, StepWriter writer, RunCloser closer, Run run) {
+      Shard shard,
+      TaskLog log,
+      TaskCalls code,
+      StepWriter writer,
+      InDoubtUpdates exposures,
+      RunCloser closer,
+      Run run) {
     this.shard = shard;
     this.log = log;
     this.steps = log.earlier();
     this.code = code;
     this.writer = writer;
+    this.exposures = exposures;
     this.closer = closer;
     this.run = run;
   }
@@ -68,6 +83,10 @@ final class TaskReplay {
           diverged();
           return;
         }
+        if (log.predatesRestore(at) && !call.staysHome && call.work == null) {
+          closer.answer(log.outdated());
+          return;
+        }
         boolean isLast = answersLeft.merge(call.number, -1, Integer::sum) == 0;
         if (told.isRetraction()) {
           writer.retracted(call);
@@ -83,7 +102,12 @@ final class TaskReplay {
           continue;
         }
         if (call.work != null && !call.work.recall(told.answer())) {
-          redo(call, BlockingCall.threw(told.answer()), at, i + 1);
+          if (log.predatesRestore(at)) {
+            // A later answer may stop the task, and each of its runs would do this work.
+            closer.answer(log.outdated());
+          } else {
+            redo(call, BlockingCall.threw(told.answer()), at, i + 1);
+          }
           return;
         }
         run.tell(call, told.answer());
@@ -95,9 +119,23 @@ final class TaskReplay {
         diverged();
         return;
       }
+      if (log.predatesRestore(at)) {
+        beforeRestore.addAll(writer.calls());
+      }
       writer.replayed(step);
     }
-    run.caughtUp();
+    if (beforeRestore.stream().anyMatch(this::mayBeHalfUndone)) {
+      closer.answer(log.outdated());
+    } else {
+      run.caughtUp();
+    }
+  }
+
+  private boolean mayBeHalfUndone(TaskCall call) {
+    return run.openCall(call.number) != null
+        && exposures.mayHaveArrived(call)
+        && !call.staysHome
+        && !call.goesBackWhole();
   }
 
   private void diverged() {

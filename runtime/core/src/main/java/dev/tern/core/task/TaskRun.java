@@ -202,7 +202,7 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run {
         running.whenComplete(
             (value, failure) ->
                 shard.site().loop().execute(() -> shard.run(() -> returned(value, failure))));
-    new TaskReplay(shard, log, code, nextStep, closer, this).start();
+    new TaskReplay(shard, log, code, nextStep, exposures, closer, this).start();
   }
 
   @Override

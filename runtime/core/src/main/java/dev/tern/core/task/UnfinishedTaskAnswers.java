@@ -31,6 +31,11 @@ final class UnfinishedTaskAnswers {
           "the task is part done, and an accepted loss may have taken the record of what it did"
               + " next; look at the actors that it calls");
 
+  static final Answer OUTDATED =
+      new Answer.InDoubt(
+          "a lost region has been restored since this task ran, which may have undone some of its"
+              + " updates; read the actors, and if need be run it under a new key");
+
   static final Answer LOG_LOST =
       new Answer.InDoubt(
           "an accepted loss may have taken the record of a task that another has called; look at"

@@ -1,0 +1,156 @@
+package dev.tern.recovery;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Request;
+import dev.tern.core.Catalog;
+import dev.tern.core.shard.HostStats;
+import dev.tern.testkit.cluster.SimNode;
+import dev.tern.testkit.economy.CoinJarRef;
+import dev.tern.testkit.economy.CoinJarType;
+import dev.tern.testkit.trades.Merchant;
+import dev.tern.testkit.trades.Merchant.Leg;
+import dev.tern.testkit.trades.MerchantRef;
+import dev.tern.testkit.trades.MerchantType;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Tasks of ana, in the east, when the south is restored with bo and cy. */
+final class SurvivingTaskTest {
+  private static final Request PAY_BO =
+      CoinJarRef.Requests.pay("ana", 1, "ana", "bo").withIdempotencyKey("once");
+
+  private final Drill drill = new Drill(1, "tern", 0, "east", "west", "south");
+
+  @TempDir Path folder;
+
+  @BeforeEach
+  void placeJars() {
+    drill.cluster.deployUnchecked(
+        new Catalog(List.of(CoinJarType.INSTANCE, MerchantType.INSTANCE)));
+    drill.cluster.nodes().forEach(SimNode::crash);
+    drill.cluster.nodes().forEach(SimNode::start);
+    drill.world.runForMs(10_000);
+    drill.call("east", CoinJarRef.Requests.note("ana", 0).withMoveHere());
+    drill.call("south", CoinJarRef.Requests.note("bo", 0).withMoveHere());
+    drill.call("south", CoinJarRef.Requests.note("cy", 0).withMoveHere());
+    assertThat(tags("bo")).isEmpty();
+  }
+
+  @Test
+  void oneThatHasPaidAndWaitsForTheLostRegionIsFinished() {
+    BackupFolder backup = drill.backUp(folder);
+    drill.region("south").destroy();
+    assertThat(drill.call("east", PAY_BO)).hasExactlyElementsOfTypes(Answer.InDoubt.class);
+
+    restore(backup);
+
+    assertPaidOnce();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anUpdateWhoseAnswerWasLostIsAppliedOnce(boolean inBackup) {
+    BackupFolder before = drill.backUp(folder.resolve("before"));
+    var cut = drill.silence("south", "east");
+    drill.call("east", PAY_BO);
+    assertThat(tags("south", "bo")).containsExactly(1);
+    BackupFolder after = new BackupFolder(folder.resolve("after"));
+    drill.await(Backup.take(drill.envoyIn("south"), "tern", List.of("south"), after, _ -> {}));
+    drill.region("south").destroy();
+    drill.cluster.links().remove(cut);
+
+    restore(inBackup ? after : before);
+
+    assertPaidOnce();
+  }
+
+  @Test
+  void oneThatHeardFromAnActorWhichWentBackIsListed() {
+    BackupFolder backup = drill.backUp(folder);
+    drill.client("east").caller().call(CoinJarRef.Requests.pay("ana", 1, "cy", "bo"), _ -> {});
+    for (int i = 0; i < 1000 && tags("south", "cy").isEmpty(); i++) {
+      drill.world.runForMs(1);
+    }
+    var cut = drill.silence("east", "south");
+    drill.world.runForMs(5000);
+    assertThat(List.of(tags("south", "cy"), tags("south", "bo")))
+        .containsExactly(List.of(-1), List.of());
+    drill.region("south").destroy();
+    drill.cluster.links().remove(cut);
+
+    restore(backup);
+
+    assertThat(tags("bo")).isEmpty();
+    assertThat(drill.cluster.count(HostStats.Event.TASK_STUCK)).isOne();
+  }
+
+  /** The restore gives the buyer his part again, but not the outcome that would stop a repeat. */
+  @Test
+  void aTradeThatMayHaveBeenMadeIsNotMadeAgain() {
+    Merchants east = new Merchants(drill, "east");
+    east.create("broker", Merchant.NOTARY);
+    east.in("west").create("seller");
+    east.in("south").create("buyer");
+    east.holdings("buyer");
+    east.in("south").holdings("seller");
+    BackupFolder backup = drill.backUp(folder);
+    var cut = drill.silence("south", "east");
+    List<Leg> legs = List.of(new Leg("buyer", -30, 0), new Leg("seller", 30, 0));
+    drill.call("east", MerchantRef.Requests.deal("broker", 1, legs));
+    assertThat(east.deals("seller")).containsExactly(1L);
+    drill.region("south").destroy();
+    drill.cluster.links().remove(cut);
+
+    restore(backup);
+
+    assertThat(List.of(east.deals("buyer"), east.deals("seller"))).containsOnly(List.of(1L));
+    assertThat(drill.cluster.count(HostStats.Event.TASK_STUCK)).isOne();
+  }
+
+  @Test
+  @ExpectedToFail("KN5")
+  void oneThatHadEndedIsWholeOrListed() {
+    BackupFolder backup = drill.backUp(folder);
+    assertThat(drill.call("east", PAY_BO)).hasExactlyElementsOfTypes(Answer.Confirmed.class);
+    drill.region("south").destroy();
+
+    restore(backup);
+
+    assertThat(tags("bo").contains(1) || drill.cluster.count(HostStats.Event.TASK_STUCK) > 0)
+        .isTrue();
+  }
+
+  private void restore(BackupFolder backup) {
+    drill.world.runForMs(10_000);
+    drill.declareLost("south");
+    drill.restore("west", backup);
+    drill.world.runForMs(120_000);
+  }
+
+  private void assertPaidOnce() {
+    assertThat(tags("ana")).containsExactly(-1);
+    assertThat(tags("bo")).containsExactly(1);
+    assertThat(drill.call("east", PAY_BO)).hasExactlyElementsOfTypes(Answer.Confirmed.class);
+    assertThat(tags("bo")).containsExactly(1);
+  }
+
+  private List<Integer> tags(String jar) {
+    return tags("east", jar);
+  }
+
+  private List<Integer> tags(String region, String jar) {
+    var answer = (Answer.Confirmed) drill.call(region, CoinJarRef.Requests.tags(jar)).getFirst();
+    return CoinJarType.TAGS.decode(requireNonNull(answer.result())).stream()
+        .filter(it -> it != 0)
+        .toList();
+  }
+}
