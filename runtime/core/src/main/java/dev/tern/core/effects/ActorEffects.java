@@ -22,6 +22,7 @@ import dev.tern.core.state.LiveState;
 import dev.tern.core.state.StopCause;
 import dev.tern.core.store.Store;
 import dev.tern.core.trade.TradeMessage;
+import dev.tern.core.trade.TradeParticipant;
 import dev.tern.core.trade.TradeRecord;
 import java.util.List;
 import java.util.Objects;
@@ -160,9 +161,9 @@ public final class ActorEffects {
     return trades != null && trades.isHeld();
   }
 
-  /** Null if a call should wait for the end of the hold. */
-  public @Nullable Answer refusalWhileHeld() {
-    return trades().refusal();
+  /** The side of the actor that a trade may hold. */
+  public TradeParticipant participant() {
+    return trades().participant();
   }
 
   /** Takes a trade that the actor is to coordinate, and that has no stored outcome. */

@@ -93,8 +93,8 @@ final class ActorTrades implements TradingActor {
     return participant.isHeld();
   }
 
-  @Nullable Answer refusal() {
-    return participant.refusal();
+  TradeParticipant participant() {
+    return participant;
   }
 
   boolean isInHeader() {
@@ -110,8 +110,9 @@ final class ActorTrades implements TradingActor {
     return mayBeInSavedHeader() || coordinator.hasUndecided();
   }
 
+  /** Whether the saved header has all that is under way. */
   boolean areSaved() {
-    return !unsaved && !coordinator.hasUndecided();
+    return !unsaved && !coordinator.hasUndecided() && !participant.isAwaited();
   }
 
   /** A trade that has ended stays in the saved header until a later turn. */

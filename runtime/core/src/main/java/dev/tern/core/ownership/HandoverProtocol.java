@@ -92,10 +92,14 @@ final class HandoverProtocol {
     }
   }
 
-  /** Takes a leaving region's word that it never created the actor. */
+  /**
+   * Creates an actor that a leaving region says it never created. It skips a generation, so that
+   * the news replaces every hint that names the leaver, and enters the latest era, because an
+   * earlier heir may have created it too, and been lost.
+   */
   void unborn(OwnershipRecord home, int leaver) {
-    if (takesActors()) {
-      home.createForLeaver();
+    if (takesActors() && home.location().generation() == 1) {
+      home.create(true);
     }
     tellLocation(home, leaver);
   }

@@ -434,8 +434,12 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
     return affairs != null && affairs.isHeld();
   }
 
+  boolean keepsCallsWaiting() {
+    return queued.stream().anyMatch(it -> !it.answered());
+  }
+
   private void awaitEndOfHold(CallAttempt attempt) {
-    if (openAffairs().refusalWhileHeld() instanceof Answer refusal) {
+    if (openAffairs().participant().refusal() instanceof Answer refusal) {
       queued.removeIf(CallAttempt::answered);
       attempt.answer(refusal);
     } else {

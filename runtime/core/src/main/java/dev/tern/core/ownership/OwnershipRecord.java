@@ -18,6 +18,7 @@ import dev.tern.core.link.ShardMessage;
 import dev.tern.core.link.ShardMessage.Taken;
 import dev.tern.core.ownership.OwnershipHeader.Standing;
 import dev.tern.core.sequencer.Sequencer;
+import dev.tern.core.sequencer.VerdictPage;
 import dev.tern.core.shard.CallAttempt;
 import dev.tern.core.shard.HostStats;
 import dev.tern.core.shard.StoreKeys;
@@ -258,17 +259,6 @@ public final class OwnershipRecord extends Activation {
     }
   }
 
-  /**
-   * Creates an actor in the stead of a leaving region. It skips a generation, so that the news
-   * replaces every hint that names the leaver, and enters the latest era, because an earlier heir
-   * may have created it too, and been lost.
-   */
-  void createForLeaver() {
-    if (location.generation() == 1) {
-      create(true);
-    }
-  }
-
   /** Has the actor fire its reminders. An alarm that is not its own is cleared. */
   void ring(long alarmMs) {
     if (!(affairs() instanceof ActorEffects affairs && affairs.ring(alarmMs))) {
@@ -410,6 +400,7 @@ public final class OwnershipRecord extends Activation {
       resident.readHeader(header, 0);
     }
     standing = stored.standing();
+    ownership.putAway().recallHold(this);
   }
 
   @Override
@@ -423,16 +414,20 @@ public final class OwnershipRecord extends Activation {
   protected void restoreEntry(byte[] entry) {
     // The mark of undelivered letters is empty, for they themselves are in the header.
     if (entry.length > 0 && !ownership.tasks().restore(entry)) {
-      Objects.requireNonNull(resident().sequencer()).feed().restore(entry);
+      if (recorded && standing == Standing.POINTER) {
+        shard.delete(VerdictPage.of(entry).key(id)); // Its state was never saved (O8).
+      } else {
+        Objects.requireNonNull(resident().sequencer()).feed().restore(entry);
+      }
     }
   }
 
   @Override
   protected void resume() {
-    Sequencer sequencer = resident().sequencer();
+    Check.that(recorded, "an actor has an outbox, but no row");
     if (standing == Standing.MOVING) {
       startHandover();
-    } else if (sequencer != null) {
+    } else if (sequencer() instanceof Sequencer sequencer) {
       sequencer.feed().resume();
     }
     if (affairs() instanceof ActorEffects affairs) {
@@ -458,7 +453,7 @@ public final class OwnershipRecord extends Activation {
 
   @Override
   protected boolean putAway() {
-    return ownership.putAway().take(this);
+    return occupied() && !resident().keepsCallsWaiting() && ownership.putAway().take(this);
   }
 
   @Override

@@ -60,7 +60,7 @@ public record VerdictPage(int region, long first, int count, int weightBytes, by
     return readOriginal(body());
   }
 
-  byte[] key(ActorId actor) {
+  public byte[] key(ActorId actor) {
     return StoreKeys.outbox(StoreKeys.Role.HOME, actor, region, first);
   }
 

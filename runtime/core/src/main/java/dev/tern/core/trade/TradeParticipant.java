@@ -38,6 +38,9 @@ public final class TradeParticipant {
     }
   }
 
+  /** When a hold began, by this host's clock, which no header can keep. */
+  public record HoldStart(long ticket, long atMs) {}
+
   private record Waiting(Prepare prepare, Asker asker) {}
 
   private final TradingActor actor;
@@ -60,6 +63,23 @@ public final class TradeParticipant {
   /** While it is, nothing may read or change the actor's state. */
   public boolean isHeld() {
     return hold != null;
+  }
+
+  /** Only while it is held. */
+  public HoldStart holdStart() {
+    return new HoldStart(Objects.requireNonNull(hold).ticket, heldSinceMs);
+  }
+
+  /** For an actor that has rested meanwhile. */
+  public void recall(HoldStart start) {
+    if (hold != null && hold.ticket == start.ticket) {
+      heldSinceMs = start.atMs;
+    }
+  }
+
+  /** Whether another trade still waits for the end of the hold. */
+  public boolean isAwaited() {
+    return waiting.stream().anyMatch(it -> !it.asker.answered());
   }
 
   boolean isHeldByOlderThan(Age age) {

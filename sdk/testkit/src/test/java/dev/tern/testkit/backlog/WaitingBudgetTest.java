@@ -16,6 +16,7 @@ import dev.tern.testkit.cluster.SimRegion;
 import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.world.SimLinks;
 import dev.tern.testkit.world.World;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -66,6 +67,48 @@ final class WaitingBudgetTest {
 
   @Test
   void heldActorsLeaveMemoryAndEachTradeIsWholeOrNotMade() {
+    strandHolds();
+
+    assertFewAreAwakeAndHeal();
+
+    for (int i = 0; i < REALMS; i++) {
+      assertThat(turns(atHome, home.mintedKey(i))).isEqualTo(turns(afar, far.mintedKey(i)));
+    }
+  }
+
+  @Test
+  void aHeldActorThatHasRestedSaysAtOnceThatItIsLocked() {
+    strandHolds();
+    world.runForMs(15_000);
+    SimClient once = home.connect(CallerSettings.defaults().withRetries(1700, 0, 0, false));
+    world.runForMs(1000);
+
+    for (int i = 0; i < REALMS; i++) {
+      List<Answer> heard = new ArrayList<>();
+      once.caller().call(RealmRef.Requests.turns(home.mintedKey(i)), heard::add);
+      world.runForMs(200);
+      assertThat(heard).as("realm %d", i).singleElement().asString().contains("locked by a trade");
+    }
+  }
+
+  @Test
+  void aCallThatWaitsForAHoldIsNotDroppedForLackOfMemory() {
+    SimClient once = home.connect(CallerSettings.defaults().withRetries(1700, 0, 0, false));
+    strandHolds();
+    List<Answer> heard = new ArrayList<>();
+    for (int i = 0; i < REALMS; i++) {
+      once.caller().call(RealmRef.Requests.turns(home.mintedKey(i)), heard::add);
+    }
+    world.runForMs(300);
+    assertThat(heard).isEmpty();
+
+    cluster.links().remove(cut);
+    world.runForMs(2000);
+
+    assertThat(heard).hasSize(REALMS).hasOnlyElementsOfType(Answer.Confirmed.class);
+  }
+
+  private void strandHolds() {
     SimLinks.Cut votes = (from, to) -> from.region().equals("home") && to.region().equals("far");
     cluster.links().add(votes);
     for (int i = 0; i < REALMS; i++) {
@@ -74,12 +117,6 @@ final class WaitingBudgetTest {
     world.runForMs(500);
     cluster.links().add(cut);
     cluster.links().remove(votes);
-
-    assertFewAreAwakeAndHeal();
-
-    for (int i = 0; i < REALMS; i++) {
-      assertThat(turns(atHome, home.mintedKey(i))).isEqualTo(turns(afar, far.mintedKey(i)));
-    }
   }
 
   /** So small a host may pass its memory by the sixteen loads that any host has under way. */
