@@ -1,6 +1,6 @@
 # L40. Queues that waited for an upgrade stopped every shared actor of their host
 
-Partly fixed. They can still hold up large updates. `HostMemoryTest#norDoTheyHoldUpALargeUpdateOfAnotherActor` shows that.
+**Partly fixed.** Queues that wait at a ban, or for room for their letters, can still hold up large updates. Those that wait for an upgrade no longer do.
 
 **Showed** Suspected on reading the fix of [L6](L6-a-stopped-store-fills-the-heaps.md), and then shown in the simulator. 40 actors each had an update of 1 MB that waited for their sequencers' build.
 With the store and all links well, none of 200 updates of another actor was confirmed (promise 4).
@@ -17,5 +17,12 @@ Beside such queues, another actor's backlog drains slowly: about that much for e
 
 **Attacked** A first batch may be large, and 100 waiting sequencers held 95 MiB against a budget of 32. Past twice the budget, a batch of over 128 KiB is now dropped, and they hold 64.
 `HostMemoryTest.norDoTheyTakeMuchMoreThanTwiceTheirBudget…` failed before that. Such a batch, which only a large update fills, then waits until some of those queues move. Smaller ones are still bounded only by the number of sequencers.
+
+**Second fix** Past one and a half times the budget, a queue that finds that it must wait for a build is dropped, and nothing more is taken for it. Its region sends it again, as it would to the next owner.
+So half a budget stays for large updates that move. The cost is those repeats. If the upgrade never comes, such an update may be rejected after 20 minutes and not 10.
+`HostMemoryTest#norDoTheyHoldUpALargeUpdateOfAnotherActor` failed before, and passes. `#thoseThatFoundNoRoomAreRejected…` shows that the wait still ends.
+
+**Left** A ban is looked at while other batches may be running beside the loop, and a wait for letters stops all of a sequencer's regions. So neither can drop a queue in that way, and it was not tried.
+`HostMemoryTest#queuesThatWaitAtABanDoNotHoldUpALargeUpdateOfAnotherActor` is expected to fail. It takes 64 actors that each have a banned update of 1 MB.
 
 **Found by** A reviewer who was trying to break the fix of [L6](L6-a-stopped-store-fills-the-heaps.md).

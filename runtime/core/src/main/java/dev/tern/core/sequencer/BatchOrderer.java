@@ -490,6 +490,7 @@ final class BatchOrderer {
   private void awaitBuild(CopyProgress from, long position) {
     from.awaitsBuildAt = position;
     takeBack();
+    room.dropWaitingIfCrowded(from);
     shard.schedule(
         AWAIT_BUILD_MS,
         activation.pinned(

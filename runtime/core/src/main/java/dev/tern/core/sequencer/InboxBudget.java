@@ -104,6 +104,19 @@ public final class InboxBudget {
     hold(from.room, -weightBytes(batch));
   }
 
+  /**
+   * Drops what waits for a build, if the room is needed for queues that move. None of it may be out
+   * of the inbox. Its region sends it again, as it would to the shard's next owner.
+   */
+  void dropWaitingIfCrowded(CopyProgress from) {
+    while (isCrowded()
+        && from.inbox.peekLast() instanceof UpdateBatch last
+        && last.first() >= from.awaitsBuildAt) {
+      release(from, from.inbox.removeLast());
+      from.received = last.first() - 1;
+    }
+  }
+
   /** Offers a busy region the room that has come free. */
   void renew(CopyProgress from) {
     if (from.room.credited && from.room.creditBytes < LEAST_CREDIT_BYTES) {
@@ -120,16 +133,21 @@ public final class InboxBudget {
    * A queue grows only into the first half, and the rest is for short ones that move. Those that
    * wait for a build, a ban or a receiver may still fill both, and for good. So while the store
    * takes what is ordered, each sequencer is assured of a little more. A large batch counts as that
-   * only up to twice the budget.
+   * only up to twice the budget, and one that waits for a build up to one and a half times.
    */
   private boolean hasRoomBeyondHalf(CopyProgress from, UpdateBatch batch) {
     if (!budget.exceeded()) {
       return isShort(from, Received.FREE_BYTES);
     }
     return isShort(from, ASSURED_BYTES)
+        && (from.awaitsBuildAt == Long.MAX_VALUE || !isCrowded())
         && (weightBytes(batch) <= LARGE_BATCH_BYTES || budget.excessBytes() < budget.limitBytes())
         && !shard.site().unconfirmed().halfUsed()
         && shard.storeTrouble() == null;
+  }
+
+  private boolean isCrowded() {
+    return budget.excessBytes() > budget.limitBytes() / 2;
   }
 
   private boolean isShort(CopyProgress from, int bytes) {

@@ -7,6 +7,7 @@ import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Output;
 import dev.tern.api.spi.Request;
+import dev.tern.core.ActorId;
 import dev.tern.core.Catalog;
 import dev.tern.core.shard.HostStats;
 import dev.tern.testkit.backlog.ArenaRef;
@@ -81,13 +82,53 @@ final class HostMemoryTest {
   }
 
   @Test
-  @ExpectedToFail("L40")
   void norDoTheyHoldUpALargeUpdateOfAnotherActor() {
     assertConfirmedBesideQueuesThatWait(70);
+
+    assertALargeUpdateIsConfirmed();
+  }
+
+  @Test
+  void thoseThatFoundNoRoomAreRejectedLikeTheOthersIfTheUpgradeNeverComes() {
+    List<List<Answer>> waiting = assertConfirmedBesideQueuesThatWait(55);
+
+    scenario.world.runForMs(21 * 60_000);
+
+    assertThat(waiting).allMatch(it -> it.getLast() instanceof Answer.Rejected);
+    assertThat(west.queuedBytes()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail("L40")
+  void queuesThatWaitAtABanDoNotHoldUpALargeUpdateOfAnotherActor() {
+    ActorType<?> hall = openHalls(70);
+    for (int i = 1; i <= 70; i++) {
+      Request post = largePost("h" + i);
+      west.quarantine().condemnHere(ActorId.of(hall.id(), "h" + i), post.method().id());
+      scenario.call(scenario.inEast, post);
+      scenario.world.runForMs(2000);
+    }
+
+    assertALargeUpdateIsConfirmed();
+  }
+
+  private ActorType<?> openHalls(int halls) {
     ActorType<?> hall = CompiledActors.type("Hall", Instances.MULTI, HALL);
+    scenario.deploy(new Catalog(List.of(hall)));
+    for (int i = 0; i <= halls; i++) {
+      scenario.call(scenario.inWest, CompiledActors.request(hall, "h" + i, "open", new Output()));
+    }
+    return hall;
+  }
+
+  private static Request largePost(String key) {
     Output poster = new Output().writeVarLong(1_000_001).writeRaw(new byte[1_000_000]);
-    List<Answer> large =
-        scenario.call(scenario.inEast, CompiledActors.request(hall, "h0", "post", poster));
+    return CompiledActors.request(
+        CompiledActors.type("Hall", Instances.MULTI, HALL), key, "post", poster);
+  }
+
+  private void assertALargeUpdateIsConfirmed() {
+    List<Answer> large = scenario.call(scenario.inEast, largePost("h0"));
     scenario.world.runForMs(30_000);
 
     assertThat(large).hasExactlyElementsOfTypes(Answer.Tentative.class, Answer.Confirmed.class);
@@ -95,13 +136,9 @@ final class HostMemoryTest {
 
   /** Returns the answers to the update of a megabyte that each of the halls waits with. */
   private List<List<Answer>> assertConfirmedBesideQueuesThatWait(int halls) {
-    ActorType<?> older = CompiledActors.type("Hall", Instances.MULTI, HALL);
+    ActorType<?> older = openHalls(halls);
     ActorType<?> newer =
         CompiledActors.type("Hall", Instances.MULTI, HALL + "@Update void hang(byte[] art) {}");
-    scenario.deploy(new Catalog(List.of(older)));
-    for (int i = 0; i <= halls; i++) {
-      scenario.call(scenario.inWest, CompiledActors.request(older, "h" + i, "open", new Output()));
-    }
     scenario.cluster.deployUnchecked(new Catalog(List.of(newer)));
     east.crash();
     east.start();
