@@ -374,6 +374,11 @@ public final class CallAttempt implements Runnable, UpdateOrigin {
     if (!close(null)) {
       return;
     }
+    ShardMessage hint = new ShardMessage.Redirect(call.ticket(), location);
+    if (!moving && owner.exit().fenceIsShippedLate()) {
+      from.send(new ShardEnvelope(in.to(), in.from(), in.shard(), hint));
+      return;
+    }
     boolean waits = moving || !owner.exit().mayLeaveAtOnce();
     ShardEnvelope redirect =
         new ShardEnvelope(
@@ -381,7 +386,7 @@ public final class CallAttempt implements Runnable, UpdateOrigin {
             in.from(),
             in.shard(),
             waits ? owner.witnesses().postmark() : owner.exit().stampAtOnce(),
-            new ShardMessage.Redirect(call.ticket(), location));
+            hint);
     if (waits) {
       owner.site().standby().gate().send(from, redirect);
     } else {

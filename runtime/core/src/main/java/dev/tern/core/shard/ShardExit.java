@@ -146,12 +146,17 @@ public final class ShardExit {
       ShardMessage bare = new ShardMessage.Forward(it.call(), Location.UNKNOWN);
       return sendAtOnce(region, CommitStamp.NONE, bare);
     }
+    if (restsOnNothing && message instanceof ShardMessage.Pull && fenceIsShippedLate()) {
+      // It names a generation that another region has had, which no promotion here takes back.
+      return sendAtOnce(region, CommitStamp.NONE, message);
+    }
     return (restsOnNothing && mayLeaveAtOnce())
         ? sendAtOnce(region, stampAtOnce(), message)
         : shard.site().links().send(region, shard.number(), shard.witnesses().postmark(), message);
   }
 
-  private boolean fenceIsShippedLate() {
+  /** Whether a message that rests on no commit is to leave without naming this epoch. */
+  boolean fenceIsShippedLate() {
     return !gate.isSafe(fenced) && gate.isLate() && !shard.sealed() && !mayBeFenced();
   }
 

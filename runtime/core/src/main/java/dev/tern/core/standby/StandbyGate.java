@@ -112,7 +112,12 @@ public final class StandbyGate {
    * dropping it, that has no bound.
    */
   public long heldMs() {
-    return waitedMs() > LONGEST_WAIT_MS / 2 || stalled() ? Long.MAX_VALUE : waitedMs();
+    return mayDrop() ? Long.MAX_VALUE : waitedMs();
+  }
+
+  /** Whether an output that comes now might never leave. Holders that advance can be that slow. */
+  public boolean mayDrop() {
+    return waitedMs() > LONGEST_WAIT_MS / 2 || stalled();
   }
 
   /** How long the oldest output for another region has waited, or 0 if there is none. */

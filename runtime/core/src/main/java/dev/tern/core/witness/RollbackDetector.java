@@ -188,7 +188,7 @@ public final class RollbackDetector {
    * Whether the shard is trusted, and those for whom {@link #afterWitnessed} waits are in reach.
    */
   public boolean mayHandOver(int receiver) {
-    return trusted() && remote.canWitness(receiver) && !shard.site().standby().gate().stalled();
+    return trusted() && remote.canWitness(receiver) && !shard.site().standby().gate().mayDrop();
   }
 
   /**

@@ -13,6 +13,7 @@ import dev.tern.testkit.economy.NoticeBoardRef;
 import dev.tern.testkit.world.World;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,15 +22,17 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A region whose standby and spare are both behind, as after it has written a burst. */
 class SlowShippingTest {
+  private static final int JARS = 60;
+
   private final World world = new World(1);
   private final StandbyCluster sites = new StandbyCluster(world, true);
   private final SimRegion home = start("home");
   private final SimRegion abroad = start("abroad");
+  private final SimRegion third = start("third");
   private final List<Answer> answers = new ArrayList<>();
 
   @BeforeEach
   void found() {
-    start("third");
     sites.awaitServing();
     world.runForMs(3000);
     sites.awaitProtected();
@@ -74,6 +77,47 @@ class SlowShippingTest {
   }
 
   @Test
+  void norDoesAMoveToThatRegion() {
+    callJars(abroad, jar -> CoinJarRef.Requests.note(abroad.mintedKey(jar), 0));
+    fallBehindBy(4000);
+    home.nodes().getLast().losePower();
+    writeForMs(2000);
+
+    assertThat(
+            callJars(
+                home, jar -> CoinJarRef.Requests.note(abroad.mintedKey(jar), 1).withMoveHere()))
+        .isEqualTo(JARS);
+  }
+
+  @Test
+  void norACallForAnActorThatHasLeftIt() {
+    callJars(abroad, jar -> CoinJarRef.Requests.note(home.mintedKey(jar), 0).withMoveHere());
+    fallBehindBy(4000);
+    home.nodes().getLast().losePower();
+    writeForMs(2000);
+
+    assertThat(callJars(third, jar -> CoinJarRef.Requests.note(home.mintedKey(jar), 1)))
+        .isEqualTo(JARS);
+  }
+
+  @Test
+  void anActorThatCouldNotLeaveInTimeStaysAndIsServed() {
+    IntFunction<Request> note = jar -> CoinJarRef.Requests.note(home.mintedKey(jar), 0);
+    callJars(home, note);
+    fallBehindBy(8000);
+
+    for (int jar = 0; jar < JARS; jar++) {
+      abroad.clients().getFirst().caller().call(note.apply(jar).withMoveHere(), _ -> {});
+      writeForMs(200);
+      call(home, note.apply(jar));
+    }
+    writeForMs(2000);
+
+    assertThat(answers).hasSize(JARS).hasOnlyElementsOfType(Answer.Confirmed.class);
+    assertThat(sites.planOf(home).phase()).isEqualTo(Standby.Phase.READY);
+  }
+
+  @Test
   @ExpectedToFail("T2002")
   void norDoesAVerdictFromAbroad() {
     for (int step = 0; step < 100; step++) {
@@ -90,6 +134,32 @@ class SlowShippingTest {
     world.runForMs(3000);
 
     assertThat(ofNote).hasExactlyElementsOfTypes(Answer.Tentative.class, Answer.Confirmed.class);
+  }
+
+  /** Little by little, since holders that fall silent are given up. */
+  private void fallBehindBy(long ms) {
+    for (long lagMs = 0; lagMs <= ms; lagMs += 50) {
+      delayShipping(home, lagMs);
+      writeForMs(100);
+    }
+  }
+
+  private void writeForMs(long ms) {
+    for (long spentMs = 0; spentMs < ms; spentMs += 20) {
+      Request note = CoinJarRef.Requests.note(home.mintedKey("busy" + world.millis()), 0);
+      home.clients().getFirst().caller().call(note, _ -> {});
+      world.runForMs(20);
+    }
+  }
+
+  /** Returns how many were confirmed. */
+  private long callJars(SimRegion through, IntFunction<Request> ofJar) {
+    List<Answer> given = new ArrayList<>();
+    for (int jar = 0; jar < JARS; jar++) {
+      through.clients().getFirst().caller().call(ofJar.apply(jar), given::add);
+    }
+    writeForMs(2000);
+    return given.stream().filter(Answer.Confirmed.class::isInstance).count();
   }
 
   private static void delayShipping(SimRegion region, long ms) {
