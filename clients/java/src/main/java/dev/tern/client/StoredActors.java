@@ -8,11 +8,13 @@ import dev.tern.core.data.ActorRow;
 import dev.tern.core.data.ErasureStep;
 import dev.tern.core.data.FeedBatch;
 import dev.tern.core.data.FeedStep;
+import dev.tern.core.data.KeptState;
+import dev.tern.core.data.Lineage;
 import dev.tern.core.data.MigrationCount;
 import dev.tern.core.data.MigrationStep;
 import dev.tern.core.data.StateReader;
+import dev.tern.core.directory.Topology;
 import dev.tern.core.schema.AddedFields;
-import dev.tern.core.schema.SchemaHistory;
 import dev.tern.core.state.StateRestore;
 import dev.tern.core.state.StateRestore.RefusedTrades;
 import java.util.List;
@@ -43,20 +45,20 @@ public final class StoredActors<A> {
 
   /** One actor. The state is a copy: changing it changes nothing in the cluster. */
   public static final class ActorState<A> {
-    private final ActorRow stored;
+    private final KeptState stored;
     private final A state;
 
-    private ActorState(ActorRow stored, A state) {
+    private ActorState(KeptState stored, A state) {
       this.stored = stored;
       this.state = state;
     }
 
     public String key() {
-      return stored.actor().key();
+      return stored.row().actor().key();
     }
 
     public long version() {
-      return stored.version();
+      return stored.row().version();
     }
 
     public A state() {
@@ -83,12 +85,12 @@ public final class StoredActors<A> {
 
   private final ActorType<A> type;
   private final StateReader reader;
-  private final Supplier<SchemaHistory> deployed;
+  private final Supplier<Topology> topology;
 
-  StoredActors(ActorType<A> type, StateReader reader, Supplier<SchemaHistory> deployed) {
+  StoredActors(ActorType<A> type, StateReader reader, Supplier<Topology> topology) {
     this.type = type;
     this.reader = reader;
-    this.deployed = deployed;
+    this.topology = topology;
   }
 
   public CompletableFuture<Boolean> exists(String key) {
@@ -117,7 +119,9 @@ public final class StoredActors<A> {
     return reader
         .get(type, earlier.key(), true)
         .thenApplyAsync(
-            present -> new StateRestore(type).request(present, earlier.stored, ifVersion, refused))
+            present ->
+                new StateRestore(type)
+                    .request(present, earlier.stored.rowBeside(kept(present)), ifVersion, refused))
         .thenCompose(reader::call)
         .thenApply(Answer.Confirmed::version);
   }
@@ -244,9 +248,13 @@ public final class StoredActors<A> {
             CompletableFuture.delayedExecutor(RETRY_MS, TimeUnit.MILLISECONDS));
   }
 
+  private KeptState kept(ActorRow row) {
+    return new KeptState(row, Lineage.of(topology.get()).cluster());
+  }
+
   /** Every client is told whether fields were added, but only an operator with which values. */
   private CompletableFuture<Function<ActorRow, ActorState<A>>> decoder() {
-    AddedFields known = deployed.get().addedFields();
+    AddedFields known = topology.get().schemas().addedFields();
     return (known.valuesFor(type) == null
             ? CompletableFuture.completedFuture(known)
             : reader.addedFields(type))
@@ -255,7 +263,7 @@ public final class StoredActors<A> {
                 row -> {
                   Input stored = new Input(row.state());
                   stored.setAddedValues(added.valuesFor(type));
-                  return new ActorState<>(row, type.readState(stored));
+                  return new ActorState<>(kept(row), type.readState(stored));
                 });
   }
 }

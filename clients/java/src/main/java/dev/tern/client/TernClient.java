@@ -16,10 +16,10 @@ import dev.tern.core.caller.CallerSettings;
 import dev.tern.core.cluster.RemoteRoutes;
 import dev.tern.core.cluster.Routes;
 import dev.tern.core.data.StateReader;
+import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Protocol;
-import dev.tern.core.schema.SchemaHistory;
 import dev.tern.transport.Endpoint;
 import dev.tern.transport.Tls;
 import dev.tern.transport.Transport;
@@ -85,7 +85,7 @@ public final class TernClient implements Tern, AutoCloseable {
   private volatile SubjectCallIds scope = new SubjectCallIds("");
 
   private volatile int birthRegion;
-  private volatile SchemaHistory schemas = SchemaHistory.NONE;
+  private volatile Topology topology = Topology.EMPTY;
 
   private TernClient(
       Transport transport,
@@ -214,7 +214,7 @@ public final class TernClient implements Tern, AutoCloseable {
 
   /** An operator's view of a type's actors, such as {@code PlayerType.INSTANCE}. */
   public <A> StoredActors<A> stored(ActorType<A> type) {
-    return new StoredActors<>(type, states, () -> schemas);
+    return new StoredActors<>(type, states, () -> topology);
   }
 
   /** The client's thread. Calls from its tasks and timers need no hand-over, unless others wait. */
@@ -286,7 +286,7 @@ public final class TernClient implements Tern, AutoCloseable {
   }
 
   private void routesChanged() {
-    schemas = routes.topology().schemas();
+    topology = routes.topology();
     birthRegion = Caller.birthRegion(routes.region(), routes.topology());
     if (!routed.isDone()
         && birthRegion != 0

@@ -260,6 +260,9 @@ public final class Restore {
                 .formatted(lost.name()));
       }
     }
+    if (topology.awaitsDirectory()) {
+      losses.addAll(Erasures.ofPossibleRehearsals(given, neighbours));
+    }
     SchemaHistory history = withBackedUpSchemas(topology);
     rivals.ifPresent(losses::add);
     for (Source source : backups.used()) {

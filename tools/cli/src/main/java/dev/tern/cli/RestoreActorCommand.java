@@ -3,11 +3,10 @@ package dev.tern.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.tern.api.spi.Input;
-import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
 import dev.tern.core.Limits;
 import dev.tern.core.data.ActorRow;
+import dev.tern.core.data.KeptState;
 import dev.tern.core.data.Lineage;
 import dev.tern.core.data.ScanRange;
 import dev.tern.core.shard.StoredOutcome;
@@ -76,12 +75,16 @@ final class RestoreActorCommand implements Callable<Integer> {
         "&delta=true&dry_run=%s&refuse_trades=%s"
             .formatted(dryRun, acceptsLoss ? "none" : old ? "doubtful" : "later");
     try (StateRequests requests = new StateRequests(where, authority, Duration.ofSeconds(20))) {
-      ActorRow earlier = find(reader, present(requests, path).actor());
+      ActorRow earlier = find(reader, present(requests, path).row().actor());
+      KeptState kept = new KeptState(earlier, reader.lineage().cluster());
       for (int i = 0; i < TRIES; i++) {
-        ActorRow present = present(requests, path);
-        if (!acceptsLoss && earlier.era() != present.era() && reader.hasTradesOf(earlier.actor())) {
+        KeptState now = present(requests, path);
+        ActorRow present = now.row();
+        if (!acceptsLoss
+            && kept.rowBeside(now).era() != present.era()
+            && reader.hasTradesOf(earlier.actor())) {
           throw new LocalClusterException(
-              "The actor has traded, and a restore or a promotion has followed this backup. So either state may have trades that the other lacks. To restore it all the same, add --accept-data-loss.");
+              "The actor has traded, and this backup is of another cluster, or from before a restore or a promotion. So either state may have trades that the other lacks. To restore it all the same, add --accept-data-loss.");
         }
         String query = options + "&if_version=" + present.version();
         JsonNode answer =
@@ -110,7 +113,7 @@ final class RestoreActorCommand implements Callable<Integer> {
     ExportCommand.print(text.toString().getBytes(UTF_8));
   }
 
-  private ActorRow present(StateRequests requests, String path) throws InterruptedException {
+  private KeptState present(StateRequests requests, String path) throws InterruptedException {
     HttpResponse<byte[]> response = requests.get(path + "&state=stored");
     if (response.statusCode() != 200) {
       throw new LocalClusterException(
@@ -118,8 +121,8 @@ final class RestoreActorCommand implements Callable<Integer> {
               + StateRequests.field(response, "reason")
               + ".");
     }
-    ActorRow present = ActorRow.read(new Input(response.body()));
-    if (!present.exists() && !undelete) {
+    KeptState present = KeptState.of(response.body());
+    if (!present.row().exists() && !undelete) {
       throw new LocalClusterException(
           "The actor has been deleted. To bring it back, add --undelete.");
     }
@@ -143,11 +146,11 @@ final class RestoreActorCommand implements Callable<Integer> {
     if (delta == null) {
       throw new LocalClusterException("The two states differ in over 1 MiB. Use a later backup.");
     }
-    return ActorRow.of(earlier.actor(), earlier.version(), false, delta)
-        .withLeases(earlier.leases())
-        .readIn(then)
-        .write(new Output())
-        .toBytes();
+    ActorRow change =
+        ActorRow.of(earlier.actor(), earlier.version(), false, delta)
+            .withLeases(earlier.leases())
+            .readIn(then);
+    return new KeptState(change, then.cluster()).toBytes();
   }
 
   private static void compare(String path, JsonNode before, JsonNode after, StringBuilder out) {

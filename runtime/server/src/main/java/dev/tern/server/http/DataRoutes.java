@@ -14,6 +14,8 @@ import dev.tern.core.data.ErasureStep;
 import dev.tern.core.data.FeedBatch;
 import dev.tern.core.data.FeedRestart;
 import dev.tern.core.data.FeedStep;
+import dev.tern.core.data.KeptState;
+import dev.tern.core.data.Lineage;
 import dev.tern.core.data.MigrationStep;
 import dev.tern.core.data.StateReader;
 import dev.tern.core.state.StateRestore.RefusedTrades;
@@ -102,17 +104,23 @@ final class DataRoutes {
   private CompletableFuture<Response> one(ActorType<?> type, String key, String form) {
     boolean state = !form.equals("false");
     StateJson json = json(type, state);
-    return reader
-        .get(type, key, state)
+    return read(type, key, state)
         .thenApplyAsync(
-            row -> {
+            kept -> {
+              ActorRow row = kept.row();
               if (form.equals("stored") ? row.version() == 0 : !row.exists()) {
                 return missing(row);
               }
               return form.equals("stored")
-                  ? new Response(200, "application/octet-stream", row.write(new Output()).toBytes())
+                  ? new Response(200, "application/octet-stream", kept.toBytes())
                   : new Response(200, Response.JSON, json.lines(List.of(row)));
             });
+  }
+
+  private CompletableFuture<KeptState> read(ActorType<?> type, String key, boolean state) {
+    return reader
+        .get(type, key, state)
+        .thenApply(row -> new KeptState(row, Lineage.of(gateway.routes().topology()).cluster()));
   }
 
   /**
@@ -134,8 +142,7 @@ final class DataRoutes {
     return within(
         pages,
         () ->
-            reader
-                .get(type, key, true)
+            read(type, key, true)
                 .thenApplyAsync(order::plan)
                 .thenComposeAsync(
                     plan ->

@@ -8,6 +8,7 @@ import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Request;
 import dev.tern.core.data.ActorRow;
+import dev.tern.core.data.KeptState;
 import dev.tern.core.state.Delta;
 import dev.tern.core.state.StateRestore;
 import dev.tern.core.state.StateRestore.RefusedTrades;
@@ -47,8 +48,9 @@ record RestoreOrder(
     }
   }
 
-  PlannedRestore plan(ActorRow present) {
-    ActorRow earlier = ActorRow.read(new Input(body));
+  PlannedRestore plan(KeptState now) {
+    ActorRow present = now.row();
+    ActorRow earlier = KeptState.of(body).rowBeside(now);
     boolean current = present.version() == ifVersion;
     if (delta && current) {
       byte[] state = Delta.apply(present.state(), new Input(earlier.state()));

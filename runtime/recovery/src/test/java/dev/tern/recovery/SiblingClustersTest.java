@@ -1,0 +1,94 @@
+package dev.tern.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tern.api.spi.ActorType;
+import dev.tern.core.data.ActorRow;
+import dev.tern.core.data.ErasureStep;
+import dev.tern.core.data.KeptState;
+import dev.tern.core.data.Lineage;
+import dev.tern.core.data.StateReader;
+import dev.tern.core.state.StateRestore;
+import dev.tern.testkit.probe.SingleProbeRef;
+import dev.tern.testkit.probe.SingleProbeType;
+import dev.tern.testkit.trades.MerchantType;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Two clusters go on from one backup, and neither follows the other. */
+final class SiblingClustersTest {
+  private final Drill game = new Drill(1, "tern", 0, "west");
+
+  @TempDir Path root;
+
+  @Test
+  void anErasureInARehearsalDeletesNoPlayerWhoHasPlayedOn() {
+    game.confirm("west", SingleProbeRef.Requests.append("ana", 1, 0));
+    BackupFolder monday = game.backUp(root.resolve("monday"));
+    Drill rehearsal = new Drill(2, "rehearsal", 1, "west");
+    rehearsal.restore("west", monday);
+    BackupFolder harmless = rehearsal.backUp(root.resolve("harmless"));
+    erase(rehearsal);
+    BackupFolder erased = rehearsal.backUp(root.resolve("erased"));
+    game.confirm("west", SingleProbeRef.Requests.append("ana", 2, 0));
+    BackupFolder tuesday = game.backUp(root.resolve("tuesday"));
+    Drill next = new Drill(3, "tern-2", 1, "west");
+
+    next.choices = it -> it.heedingErasuresIn(List.of(harmless, erased));
+    assertThatThrownBy(() -> next.restore("west", monday, tuesday))
+        .hasMessageContaining("If that was a rehearsal");
+    next.choices = it -> it.heedingErasuresIn(List.of(harmless));
+    next.restore("west", monday, tuesday);
+
+    assertThat(next.confirm("west", SingleProbeRef.Requests.look("ana"))).containsExactly(1L, 2L);
+  }
+
+  @Test
+  void aStateOfOneIsNotPutPastATradeOfTheOther() {
+    Merchants.open(game).create("ana", "bo");
+    BackupFolder first = game.backUp(root);
+    Merchants two = restored(2, first);
+    two.confirm(Merchants.deal(1, 50, "ana", "bo"));
+    KeptState givenUp = KeptState.of(ana(two.drill()).toBytes());
+    Merchants three = restored(3, first);
+    three.confirm(Merchants.deal(2, 100, "ana", "bo"));
+    KeptState now = ana(three.drill());
+    StateReader reader = readerOf(three.drill());
+
+    var request =
+        new StateRestore(MerchantType.INSTANCE)
+            .request(now.row(), givenUp.rowBeside(now), now.row().version());
+
+    assertThatThrownBy(() -> three.drill().await(reader.call(request)))
+        .hasMessageContaining("last with 'bo'");
+  }
+
+  private static Merchants restored(int number, BackupFolder backup) {
+    Merchants next = Merchants.open(new Drill(number, "tern-" + number, 1, "west"));
+    next.drill().restore("west", backup);
+    return next;
+  }
+
+  private static KeptState ana(Drill in) {
+    in.world.runForMs(2000);
+    ActorRow row = in.await(readerOf(in).get(MerchantType.INSTANCE, "ana", true));
+    return new KeptState(row, Lineage.of(in.cluster.directory().topology()).cluster());
+  }
+
+  private static void erase(Drill in) {
+    ActorType<?> type = SingleProbeType.INSTANCE;
+    for (int minutes = 0;
+        !in.await(ErasureStep.take(readerOf(in), type, "ana")).left().isEmpty();
+        minutes++) {
+      assertThat(minutes).isLessThan(60);
+      in.world.runForMs(60_000);
+    }
+  }
+
+  private static StateReader readerOf(Drill in) {
+    return new StateReader((call, then) -> in.region("west").nodes().getFirst().call(call, then));
+  }
+}
