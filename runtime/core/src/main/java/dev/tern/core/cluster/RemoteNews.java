@@ -11,6 +11,9 @@ final class RemoteNews {
   /** Whether it may owe news of actors that it has yet to load, which can take any time. */
   private boolean mayOweAny;
 
+  /** While it may, later pings do not say that its news has come any further than this. */
+  private long owesSinceMs = Long.MAX_VALUE;
+
   /** When its store last began to stall, and how far it must get to have made up for that. */
   private long stalledAtMs;
 
@@ -19,7 +22,8 @@ final class RemoteNews {
 
   /** See {@link Cluster#newsAgeMs}. */
   long atMs() {
-    return heardAtMs < madeUpAtMs ? Math.min(heardAtMs, stalledAtMs) : heardAtMs;
+    long sentMs = Math.min(heardAtMs, owesSinceMs);
+    return heardAtMs < madeUpAtMs ? Math.min(sentMs, stalledAtMs) : sentMs;
   }
 
   /** See {@link Cluster#newsResumedAtMs}. */
@@ -43,9 +47,11 @@ final class RemoteNews {
     heardAtMs = Math.max(heardAtMs, leftAtMs - heldMs);
     if (heldMs == ShardHost.ANY_TIME) {
       mayOweAny = true;
+      owesSinceMs = atMs();
     } else if (!isLate(nowMs)) {
       resumedAtMs = wasLate && mayOweAny ? nowMs : resumedAtMs;
       mayOweAny = false;
+      owesSinceMs = Long.MAX_VALUE;
     } else if (heldMs >= Cluster.LATE_NEWS_MS / 2) {
       longestHeldMs = heardAtMs < madeUpAtMs ? Math.max(longestHeldMs, heldMs) : heldMs;
       // A store that is slow, and not away, makes up for each stall during the next.
