@@ -40,6 +40,9 @@ final class JournalSender {
   private long creditEndsMs = Long.MIN_VALUE;
   private boolean refilling;
 
+  /** While it is set, one batch asks whether the sequencer still has what it said that it had. */
+  private boolean asking;
+
   JournalSender(Shard shard, Journal journal, Subscription link) {
     this.shard = shard;
     this.journal = journal;
@@ -78,6 +81,7 @@ final class JournalSender {
       return;
     }
     long nowMs = shard.site().loop().millis();
+    asking = false;
     if (news.dropped()) {
       forgetSent();
     }
@@ -97,6 +101,7 @@ final class JournalSender {
 
   /** Says that verdicts have come, so that nothing need be sent again for a while. */
   void progressed() {
+    asking = false;
     if (unreceived == journal.head()) {
       creditBytes = Math.max(creditBytes, Received.FREE_BYTES);
     }
@@ -118,8 +123,8 @@ final class JournalSender {
   void pursue(long nowMs, boolean reachable) {
     if (!reachable) {
       retry.expedite();
-    } else if (unsent != journal.head() && retry.fire(nowMs)) {
-      rewind();
+    } else if (unsent != journal.head() && retry.wasDueAt(nowMs - heldMs()) && retry.fire(nowMs)) {
+      rewind(unreceived == unsent);
     } else {
       send();
     }
@@ -127,6 +132,11 @@ final class JournalSender {
 
   /** Without credit only a little is repeated, before the sequencer says what it has. */
   void rewind() {
+    rewind(false);
+  }
+
+  private void rewind(boolean allReceived) {
+    asking = allReceived;
     forgetSent();
     creditEndsMs = Long.MIN_VALUE;
     send();
@@ -156,7 +166,17 @@ final class JournalSender {
     }
   }
 
+  /** For how long what was sent may have waited for the standby, as a repeat would behind it. */
+  private long heldMs() {
+    return link.region() == shard.site().cluster().region()
+        ? 0
+        : shard.site().standby().gate().waitedMs();
+  }
+
   private int allowedBytes(long nowMs) {
+    if (asking) {
+      return 1;
+    }
     return nowMs < creditEndsMs ? creditBytes : Received.FREE_BYTES;
   }
 

@@ -40,9 +40,14 @@ public final class Backoff {
     host = owner != null ? owner : host;
   }
 
+  /** Whether the wait was over by then. */
+  public boolean wasDueAt(long atMs) {
+    return atMs >= dueMs;
+  }
+
   /** Whether to repeat now. If so, the next wait has begun. */
   public boolean fire(long nowMs) {
-    if (nowMs < dueMs) {
+    if (!wasDueAt(nowMs)) {
       return false;
     }
     dueMs = nowMs + waitMs;

@@ -33,6 +33,8 @@ final class SaveCosts {
 
   /**
    * A search that fails takes milliseconds a megabyte, and under the same load would fail again.
+   * That does not hold if the state has grown by much, as each does at first: the same growth is a
+   * smaller share of the next one.
    */
   byte @Nullable [] change(byte[] saved, byte[] state, long updateBytes) {
     if (searchesToSkip > 0 && updateBytes >= COSTLY_SEARCH_BYTES) {
@@ -40,7 +42,8 @@ final class SaveCosts {
       return null;
     }
     byte[] change = StoredState.change(saved, state);
-    searchesToSkip = change == null ? SAVES_WITHOUT_SEARCH : 0;
+    boolean grewByMuch = state.length - saved.length > state.length / 4;
+    searchesToSkip = change == null && !grewByMuch ? SAVES_WITHOUT_SEARCH : 0;
     return change;
   }
 }

@@ -10,10 +10,6 @@ import org.jspecify.annotations.Nullable;
 /** A leader's pipeline of entries to the standby or to the spare, under one term. */
 final class HolderFeed {
   private static final int SPAN_BYTES = 1 << 20;
-
-  /** Enough for 100 MB/s over a round trip of 300 ms. */
-  private static final int WINDOW_BYTES = 32 << 20;
-
   private static final int WINDOW_REQUESTS = 64;
   private static final int RETRY_MS = 100;
 
@@ -85,11 +81,11 @@ final class HolderFeed {
     return Math.max(silentMs(), lag.read(log.end(), held().position()));
   }
 
-  /** Sends what the holder lacks, as far as the window allows. */
-  void feed() {
+  /** Sends what the holder lacks, until so much is on its way. */
+  void feed(int windowBytes) {
     while (!probing
         && sent < log.end()
-        && bytesInFlight < WINDOW_BYTES
+        && bytesInFlight < windowBytes
         && requestsInFlight < WINDOW_REQUESTS) {
       LogSpan span = log.read(sent, SPAN_BYTES);
       outOfLog = span == null;

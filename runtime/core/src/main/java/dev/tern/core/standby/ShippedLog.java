@@ -5,6 +5,14 @@ import org.jspecify.annotations.Nullable;
 
 /** One group's committed log, as its leader shows it to the {@link Shipper}. */
 public interface ShippedLog {
+  /** Enough for 100 MB/s over a round trip of 300 ms. */
+  int WIDEST_WINDOW_BYTES = 32 << 20;
+
+  /** How much of it may be on its way to one holder. */
+  default int windowBytes() {
+    return WIDEST_WINDOW_BYTES;
+  }
+
   /** The last position that is applied here. It is beyond all that earlier leaders committed. */
   long end();
 

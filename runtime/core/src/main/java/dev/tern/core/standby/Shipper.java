@@ -36,6 +36,12 @@ public final class Shipper {
   /** So that a standby which is late now and then does not stall the gate each time. */
   private static final int SPARE_LINGERS_MS = 5000;
 
+  /**
+   * A spare gets one part in so many of its window until it is ahead of the standby. After a burst
+   * of writes both are late alike, and to send each all would only make them later.
+   */
+  private static final int TRAILING_SPARE_PARTS = 4;
+
   private record Poll(long dueMs, Consumer<ShippingProgress> answer) {}
 
   private final Loop loop;
@@ -229,7 +235,7 @@ public final class Shipper {
     }
     if (plan.spare() != 0) {
       if (plan.hasSpare() && loop.millis() < spareUntilMs) {
-        spare.feed();
+        spare.feed(log.windowBytes() / (spareHoldsMore() ? 1 : TRAILING_SPARE_PARTS));
       }
       spare.beat(BEAT_MS);
       relay();

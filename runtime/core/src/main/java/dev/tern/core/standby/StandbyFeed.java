@@ -66,7 +66,7 @@ final class StandbyFeed {
       group.log().fill(holder, term, this::filled);
     }
     if (!filling) {
-      entries.feed();
+      entries.feed(group.log().windowBytes());
       entries.beat(Shipper.BEAT_MS);
     }
   }

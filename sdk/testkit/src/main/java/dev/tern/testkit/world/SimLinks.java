@@ -22,6 +22,7 @@ public final class SimLinks {
   private ReadBehavior readBehavior = ReadBehavior.LATEST;
   private boolean mayHoldBehindCuts = true;
   private long extraDelayNanos;
+  private long carriedBytes;
   private long bytesAMs = Long.MAX_VALUE;
 
   public SimLinks(World world) {
@@ -63,8 +64,14 @@ public final class SimLinks {
     bytesAMs = mostBytesAMs;
   }
 
-  /** How long a message keeps those behind it waiting. */
+  /** A running count of what has been sent between regions. */
+  public long carriedBytes() {
+    return carriedBytes;
+  }
+
+  /** Counts a message, and returns how long it keeps those behind it waiting. */
   long transferNanos(long distanceNanos, int bytes) {
+    carriedBytes += distanceNanos > LOCAL_NANOS ? bytes : 0;
     return distanceNanos > LOCAL_NANOS ? bytes * World.MS / bytesAMs : 0;
   }
 

@@ -22,6 +22,10 @@ final class LeadersLog implements ShippedLog {
   /** Bounds a span of small entries. */
   private static final int MOST_ENTRIES = 8192;
 
+  /** Both ends hold a window several times over, for the standby and for the spare. */
+  private static final int WINDOW_BYTES =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 64, 4 << 20, WIDEST_WINDOW_BYTES);
+
   private final Loop loop;
   private final LedGroup group;
   private final HolderLink link;
@@ -34,6 +38,11 @@ final class LeadersLog implements ShippedLog {
     this.group = group;
     this.link = link;
     this.reader = reader;
+  }
+
+  @Override
+  public int windowBytes() {
+    return WINDOW_BYTES;
   }
 
   @Override

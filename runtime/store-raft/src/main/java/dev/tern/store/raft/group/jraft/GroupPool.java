@@ -29,6 +29,8 @@ public final class GroupPool extends ThreadPoolExecutor {
     setDefault("jraft.max.append.entries.tasks.per.thread", "16");
     // Its reader of snapshot files grows the buffer by this much at a time, copying it each time.
     setDefault("jraft.byte_buf.size", Integer.toString(1 << 20));
+    // Each store's loop would keep 256 buffers of its appends for good, of up to 4 MiB each.
+    setDefault("jraft.max_collector_size_per_thread", "4");
     // Only now, since its node's class may read those.
     SamplingSignal.keepDuring(() -> MethodHandles.lookup().ensureInitialized(NodeImpl.class));
   }
