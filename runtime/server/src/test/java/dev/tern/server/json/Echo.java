@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -169,6 +170,11 @@ class Echo {
 
   @Query
   Map<Integer, Set<Suit>> numbered(Map<Integer, Set<Suit>> value) {
+    return value;
+  }
+
+  @Query
+  SortedMap<BigDecimal, Long> priced(SortedMap<BigDecimal, Long> value) {
     return value;
   }
 

@@ -127,6 +127,12 @@ class JsonCallsTest {
   }
 
   @Test
+  void aSortedMapIsNotGivenOnePriceInTwoSpellings() {
+    assertThatThrownBy(() -> call("priced", "[{\"1.5\":10,\"1.50\":20}]"))
+        .hasMessageContaining("one decimal key twice");
+  }
+
+  @Test
   void aFieldThatMayBeNullMayBeLeftOut() throws IOException {
     assertThat(call("card", "[{\"rank\":2,\"suit\":\"CUPS\",\"under\":[]}]"))
         .isEqualTo("{\"rank\":2,\"note\":null,\"suit\":\"CUPS\",\"under\":[]}");

@@ -19,6 +19,14 @@ final class Keys {
     }
   }
 
+  /** A sorted map also takes 1.5 and 1.50 for one key, and would keep only the last one's value. */
+  static void requireAllOfMap(int written, int read, Codec<?> key) {
+    if (read < written && key.shape().bare() == Shape.Scalar.BIG_DECIMAL) {
+      throw new Malformed("a map has one decimal key twice, as 1.5 and 1.50 are in a sorted one");
+    }
+    requireAll(written, read, key);
+  }
+
   static Malformed merged(int written, int read, String keys) {
     return new Malformed(
         "%d different values of %s are read as %d; keep what tells them apart in its equals"

@@ -138,7 +138,7 @@ public record MapCodec<K, V, M extends Map<K, V>>(
         throw new Malformed("this " + shape.describe() + " cannot hold null");
       }
     }
-    Keys.requireAll(size, map.size(), key);
+    Keys.requireAllOfMap(size, map.size(), key);
     return map;
   }
 }
