@@ -4,6 +4,7 @@ import dev.tern.api.InDoubt;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -13,10 +14,10 @@ import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Frees a client's thread that waits for calls through a future of the JDK's, such as that of
- * {@code allOf}. A {@link ClientFuture} cannot see such a wait, so another thread looks for it. It
- * fails the calls of the turn that waits, and if that does not end the wait, all that are open.
- * They go on once the thread is free, and therefore fail as in doubt.
+ * Frees a client's thread that waits for calls through something else, such as {@code allOf}, a
+ * pool's future or a latch. A {@link ClientFuture} cannot see such a wait, so another thread looks
+ * for it. It fails the calls of the turn that waits, and if that does not end the wait, all that
+ * are open. They go on once the thread is free, and therefore fail as in doubt.
  */
 final class DeadlockBreaker {
   /** A call's usual deadline, so that a shorter wait for something else fails no other's call. */
@@ -27,6 +28,7 @@ final class DeadlockBreaker {
   private final Set<CompletableFuture<?>> open = ConcurrentHashMap.newKeySet();
   private final List<CompletableFuture<?>> madeThisTurn = new ArrayList<>();
   private final AtomicBoolean watching = new AtomicBoolean();
+  private final AtomicBoolean probing = new AtomicBoolean();
   private volatile @Nullable Thread client;
   private long turn;
 
@@ -64,13 +66,18 @@ final class DeadlockBreaker {
     Duration waited = Duration.ZERO;
     do {
       long seenTurn = turnToWatch();
-      Object seenWait = waitForFuture();
+      Object seenWait = presentWait();
+      if (seenWait != null && !probing.getAndSet(true)) {
+        waited = Duration.ZERO;
+        loop.execute(() -> probing.set(false));
+      }
       LockSupport.parkNanos(patience.toNanos());
-      Object wait = waitForFuture();
-      waited = wait != null && wait.equals(seenWait) ? waited.plus(patience) : Duration.ZERO;
+      // An idle thread may wait too, but has then run the probe.
+      boolean stuck = seenWait != null && seenWait.equals(presentWait()) && probing.get();
+      waited = stuck ? waited.plus(patience) : Duration.ZERO;
       if (waited.compareTo(LONGEST_WAIT) >= 0) {
         List.copyOf(open).forEach(DeadlockBreaker::fail);
-      } else if (wait != null) {
+      } else if (stuck) {
         takeCallsOf(seenTurn).forEach(DeadlockBreaker::fail);
       }
     } while (keepsWatching());
@@ -89,12 +96,15 @@ final class DeadlockBreaker {
     Thread.startVirtualThread(() -> call.completeExceptionally(new InDoubt(ClientFuture.WAITED)));
   }
 
-  /** What stands for the client's present wait, if that is for a future. Each has its own. */
-  private @Nullable Object waitForFuture() {
-    Object blocker = client instanceof Thread it ? LockSupport.getBlocker(it) : null;
-    return blocker != null && blocker.getClass().getNestHost() == CompletableFuture.class
-        ? blocker
-        : null;
+  /** What stands for the client's present wait, or null if it runs or only sleeps. */
+  private @Nullable Object presentWait() {
+    if (!(client instanceof Thread thread)) {
+      return null;
+    }
+    Thread.State state = thread.getState();
+    return state == Thread.State.BLOCKED || state == Thread.State.WAITING
+        ? Objects.requireNonNullElse(LockSupport.getBlocker(thread), state)
+        : LockSupport.getBlocker(thread);
   }
 
   /** Negative if this turn has made no call. */

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tern.api.InDoubt;
 import java.time.Duration;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 
 final class DeadlockBreakerTest {
@@ -31,6 +33,31 @@ final class DeadlockBreakerTest {
           .hasCauseInstanceOf(InDoubt.class)
           .hasMessageContaining("thenCompose");
       assertThat(earlier).isNotDone();
+    }
+  }
+
+  @Test
+  void aWaitThroughAPoolsFutureFailsThePoolsCall() {
+    try (ExecutorService loop = Executors.newSingleThreadExecutor();
+        ExecutorService pool = Executors.newSingleThreadExecutor()) {
+      DeadlockBreaker breaker = new DeadlockBreaker(loop, Duration.ofMillis(10));
+      var call = new CompletableFuture<Long>();
+      Callable<Long> callsAndWaits =
+          () -> {
+            breaker.add(call);
+            return call.join();
+          };
+
+      Future<Long> wait = loop.submit(() -> pool.submit(callsAndWaits).get());
+
+      try {
+        assertThat(wait)
+            .failsWithin(Duration.ofSeconds(10))
+            .withThrowableThat()
+            .withRootCauseInstanceOf(InDoubt.class);
+      } finally {
+        call.complete(0L);
+      }
     }
   }
 

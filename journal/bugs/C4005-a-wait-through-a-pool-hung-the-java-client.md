@@ -1,0 +1,15 @@
+# C4005. A wait through a pool's future hung the Java client
+
+**Fixed.**
+
+**Found by** A test of the clients from outside.
+
+**Showed** A continuation waited for a pool's task that joined a call. No call was ever answered again.
+
+**Cause** [KN16](KN16-allof-hangs-the-java-client.md)'s fix knew only waits for a `CompletableFuture`.
+
+**Fix** `DeadlockBreaker` takes any wait of the client's thread for one, if a task that it has queued there has not run meanwhile.
+
+**Cost** A listener that waits over 2 s for a lock or a latch now fails the open calls as in doubt, which it used to delay.
+
+**Test** `DeadlockBreakerTest#aWaitThroughAPoolsFutureFailsThePoolsCall` fails without the fix.
