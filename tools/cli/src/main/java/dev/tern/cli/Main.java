@@ -1,5 +1,7 @@
 package dev.tern.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.tern.cli.bench.BenchCommand;
 import dev.tern.cli.bench.BenchSocketsCommand;
 import dev.tern.cli.demo.DemoCommand;
@@ -12,6 +14,7 @@ import dev.tern.cli.recovery.StandbyCommand;
 import dev.tern.local.LocalClusterException;
 import dev.tern.recovery.RecoveryFailed;
 import dev.tern.server.config.BadConfig;
+import java.io.PrintStream;
 import java.net.URI;
 import java.net.URISyntaxException;
 import picocli.CommandLine;
@@ -83,6 +86,9 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] args) {
+    // A container often has no locale, and names would be printed with question marks.
+    System.setOut(new PrintStream(System.out, true, UTF_8));
+    System.setErr(new PrintStream(System.err, true, UTF_8));
     boolean isCall = args.length > 0 && args[0].equals("call");
     System.exit((isCall ? callAlone() : commandLine()).execute(args));
   }

@@ -1,5 +1,7 @@
 package dev.tern.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.tern.cli.project.Project;
 import dev.tern.core.Catalog;
 import dev.tern.lanternfall.Player;
@@ -59,10 +61,11 @@ final class TypesCommand implements Callable<Integer> {
     }
     try {
       Catalog catalog = catalogOf(apps);
-      System.out.print(
+      String types =
           namespace != null
               ? CSharpTypes.of(catalog, namespace)
-              : openApi ? OpenApi.of(catalog) : TypeScriptTypes.of(catalog));
+              : openApi ? OpenApi.of(catalog) : TypeScriptTypes.of(catalog);
+      ExportCommand.print(types.getBytes(UTF_8));
       return ExitCode.OK;
     } catch (BadConfig e) {
       System.err.println(e.getMessage());

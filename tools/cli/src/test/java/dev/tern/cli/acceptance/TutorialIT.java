@@ -19,6 +19,25 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Does what docs/tutorial.md says, block by block, and expects what it shows. */
 class TutorialIT {
+  private static final String RACK =
+      """
+      package hello;
+
+      import dev.tern.api.Actor;
+      import dev.tern.api.Instances;
+      import dev.tern.api.Query;
+
+      @Actor(Instances.SINGLE)
+      public class Rack {
+        public enum Blade { ÉPÉE }
+
+        @Query
+        public Blade blade() {
+          return Blade.ÉPÉE;
+        }
+      }
+      """;
+
   private static final Path HOME = Path.of(System.getProperty("tern.home"));
   private static final Pattern BLOCK = Pattern.compile("(?ms)^```(\\w+) ?(\\S*)\\n(.*?)^```$");
 
@@ -48,8 +67,9 @@ class TutorialIT {
       }
     }
 
-    type("./tern types --app hello", false);
-    assertThat(printed).contains("Score", "Wallet");
+    write(desk.resolve("hello/src/main/java/hello/Rack.java"), RACK);
+    type("LC_ALL=C ./tern types --app hello", false);
+    assertThat(printed).contains("Score", "Wallet", "ÉPÉE");
   }
 
   @AfterEach
@@ -84,6 +104,7 @@ class TutorialIT {
     printed =
         new String(shell.getInputStream().readAllBytes(), UTF_8).replaceAll("\\e\\[[\\d;]*m", "");
     assertThat(shell.onExit().join().exitValue() != 0).as("%s%s", script, printed).isEqualTo(fails);
+    assertThat(printed).doesNotContain("[cds] Skipping picocli");
   }
 
   private static void write(Path file, String source) throws IOException {
