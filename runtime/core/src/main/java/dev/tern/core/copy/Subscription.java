@@ -305,7 +305,7 @@ final class Subscription {
   }
 
   private long sinceMs(long wallS) {
-    return Math.max(1, shard.site().loop().wallMs() - 1000 * wallS);
+    return Math.max(1, shard.site().regionClock().nowMs() - 1000 * wallS);
   }
 
   private boolean inDoubt() {
@@ -327,7 +327,7 @@ final class Subscription {
 
   long currentAtWallS() {
     return receivedStaleMs() == 0
-        ? (shard.site().loop().wallMs() - underWayMs()) / 1000
+        ? (shard.site().regionClock().nowMs() - underWayMs()) / 1000
         : currentAtWallS;
   }
 

@@ -182,7 +182,7 @@ final class TentativeView implements RebaseRunner.Listener {
 
   /** No later than the prefix of the latest rebase was last known to be current. */
   long latestCurrentAtWallMs() {
-    return loop.wallMs() - (loop.millis() - rebaseCurrentAtMs);
+    return shard.site().regionClock().nowMs() - (loop.millis() - rebaseCurrentAtMs);
   }
 
   /** Whether the view rests on a prefix that has this version, if there is a view. */
@@ -242,7 +242,8 @@ final class TentativeView implements RebaseRunner.Listener {
   /** Has the first view built from a stored one, unless the prefix overtakes that first. */
   void startFrom(ViewSnapshot stored, boolean behind, Supplier<TentativeState> state) {
     snapshot = new Start(stored.basis().contained(), stored.position(), news, state);
-    rebaseCurrentAtMs = loop.millis() - Math.max(0, loop.wallMs() - stored.currentAtWallMs());
+    long ageMs = shard.site().regionClock().nowMs() - stored.currentAtWallMs();
+    rebaseCurrentAtMs = loop.millis() - Math.max(0, ageMs);
     noneShownBeyondSnapshot = behind;
     if (behind) {
       news++;

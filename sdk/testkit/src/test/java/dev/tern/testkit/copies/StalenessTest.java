@@ -69,6 +69,23 @@ final class StalenessTest {
   }
 
   @Test
+  void aSuccessorSaysHowStaleItsCopyIsThoughTheEarlierHostsClockWasWrong() {
+    TickerCluster three = new TickerCluster(1, 3);
+    SimNode first = three.owner();
+    first.process().stepWallClock(300_000);
+    three.world.runForMs(10_000);
+    three.call(three.client, three.tick(true));
+    three.world.runForMs(3000);
+    three.cut((from, to) -> !from.region().equals(to.region()));
+    three.call(three.farClient, TickerRef.Requests.publish(KEY, 1));
+    first.crash();
+    three.world.runForMs(20_000);
+
+    Answer view = three.call(three.client, TickerRef.Requests.headline(KEY)).getFirst();
+    assertThat(((Answer.Confirmed) view).staleMs()).isBetween(20_000L, 60_000L);
+  }
+
+  @Test
   void aQuietCopyHasASlowStoreWriteNothingOnItsAccount() {
     ActorId actor = ActorId.of(TickerType.INSTANCE.id(), KEY);
     byte[] key = StoreKeys.image(StoreKeys.Role.HOME, actor);
