@@ -18,7 +18,7 @@ With one node, a renewal crosses no network.
 | a query that did not read the clock, of an actor that is here, is evaluated every 2 minutes | 3.7 |
 | the node sends a heartbeat, many in one turn, and the client need not ping | 2.4 |
 
-The last two windows held no evaluation, which would add about 0.1. Most of the cost was in waking the loop.
+The fourth change has been [taken out again](bugs/C4001-a-watch-that-read-the-clock-was-minutes-old.md). The last two windows held no evaluation, which would add about 0.1. Most of the cost was in waking the loop.
 
 We meant to lengthen the renewal too, and did not: it is what recovers a change that a full connection dropped, so that would have been told later.
 Aligning the clients' pings by the region's time was dropped on paper, since the network would spread them again.

@@ -13,6 +13,7 @@ import dev.tern.core.cluster.Routes;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
 import dev.tern.core.watch.LargeValues;
+import dev.tern.core.watch.QueryResult;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -161,6 +162,13 @@ final class ClientWatches {
     private long aliveAtMs = Long.MIN_VALUE;
     private long awaitedAtMs = Long.MIN_VALUE;
 
+    /** When the latest value was last known to be the actor's. */
+    private long currentAtMs;
+
+    /** Listeners who are not given the latest value until it proves to be current. */
+    private final Set<Listener> newcomers = new LinkedHashSet<>();
+
+    private boolean verifying;
     private boolean someAhead;
     private boolean checking;
 
@@ -203,9 +211,46 @@ final class ClientWatches {
     }
 
     void welcome(Listener listener) {
-      if (latest != null && audience.contains(listener) && !offer(listener, latest)) {
+      if (latest == null || !audience.contains(listener)) {
+        return;
+      }
+      if (loop.millis() - currentAtMs > Await.RENEW_MS) {
+        newcomers.add(listener);
+        verifyLatest();
+      } else if (!offer(listener, latest)) {
         askForAnyNewer();
         await();
+      }
+    }
+
+    /** A host is as silent in a partition as when nothing changes. Only a query can tell. */
+    private void verifyLatest() {
+      if (!verifying && !newcomers.isEmpty()) {
+        verifying = true;
+        queries.accept(query, this::verified);
+      }
+    }
+
+    private void verified(Answer answer) {
+      if (latest != null
+          && QueryResult.of(answer) instanceof QueryResult now
+          && now.digest() == latest.mark().digest()) {
+        verifying = false;
+        if (now.version() == latest.mark().version()) {
+          // It may have grown staler.
+          latest = new Change(id, answer, latest.mark());
+        }
+        currentAtMs = loop.millis();
+        List<Listener> waited = List.copyOf(newcomers);
+        newcomers.clear();
+        waited.forEach(this::welcome);
+      } else {
+        loop.scheduleMs(
+            SLOW_RETRY_MS,
+            () -> {
+              verifying = false;
+              verifyLatest();
+            });
       }
     }
 
@@ -252,6 +297,8 @@ final class ClientWatches {
       valueBytes += growthBytes;
       large.note(this, bytes);
       latest = change;
+      currentAtMs = loop.millis();
+      newcomers.clear();
       seen = change.mark();
       for (Listener listener : List.copyOf(audience)) {
         if (audience.contains(listener) && !offer(listener, change)) {
@@ -351,6 +398,7 @@ final class ClientWatches {
     void remove(Listener listener) {
       if (audience.remove(listener)) {
         listeners--;
+        newcomers.remove(listener);
         showingLife -= listener.showsLife ? 1 : 0;
         callers.computeIfPresent(listener.caller, (_, count) -> count == 1 ? null : count - 1);
         if (audience.isEmpty()) {

@@ -473,9 +473,6 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
     LiveState state = live();
     Answer answer =
         state.query(call.method(), call.arguments(), wallMs, shard.site().loop().random());
-    if (state.readClock()) {
-      home.noteClockRead();
-    }
     return answer instanceof Answer.Rejected it
             && type.instances() == Instances.MULTI
             && state.stop() == null

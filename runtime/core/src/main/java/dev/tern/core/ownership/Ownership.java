@@ -49,8 +49,6 @@ public final class Ownership {
   private final PutAwayActors putAway;
   private final Long2ObjectOpenHashMap<LongConsumer> bequests = new Long2ObjectOpenHashMap<>(2);
 
-  private long clockReads;
-
   public Ownership(Shard shard, Catalog catalog, Tern caller, ResidentTasks tasks) {
     this.tasks = tasks;
     this.shard = shard;
@@ -96,15 +94,6 @@ public final class Ownership {
     ActorId actor = attempt.call().actor();
     OwnershipRecord home = homes.activate(typeOf(actor), actor);
     home.submit(attempt, () -> home.call(attempt));
-  }
-
-  /** How many of the shard's queries have asked for the time, and so may change by themselves. */
-  public long clockReads() {
-    return clockReads;
-  }
-
-  void noteClockRead() {
-    clockReads++;
   }
 
   /** Tells the region that is believed to have the actor, or 0 if none is known. */

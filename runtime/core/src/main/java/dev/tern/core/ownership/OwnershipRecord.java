@@ -547,8 +547,4 @@ public final class OwnershipRecord extends Activation {
     }
     return out.toBytes();
   }
-
-  void noteClockRead() {
-    ownership.noteClockRead();
-  }
 }

@@ -238,11 +238,6 @@ public final class LiveState {
     return answer;
   }
 
-  /** Whether the latest run asked for the time. */
-  public boolean readClock() {
-    return context.readClock;
-  }
-
   /** Answers as {@link #query} does. Only a {@code Confirmed} update has changed the state. */
   public Answer apply(RecordedUpdate update) {
     Answer answer = run(update);

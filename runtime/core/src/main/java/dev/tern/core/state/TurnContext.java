@@ -39,8 +39,6 @@ final class TurnContext implements UpdateContext {
   /** Whether the turn, if it failed, may have changed the object first. */
   boolean tainted;
 
-  boolean readClock;
-
   /** A query has no id to tell it from the next, and is never run again. */
   @Nullable RandomGenerator chanceOfQueries;
 
@@ -58,7 +56,6 @@ final class TurnContext implements UpdateContext {
     effectBytes = 0;
     deletes = false;
     tainted = true;
-    readClock = false;
   }
 
   /** Null if the turn asked for nothing. */
@@ -108,7 +105,6 @@ final class TurnContext implements UpdateContext {
 
   @Override
   public Instant now() {
-    readClock = true;
     return Instant.ofEpochMilli(wallMs);
   }
 

@@ -38,9 +38,6 @@ final class StandingQuery {
   private static final long RETRY_MS = 200;
   private static final long BIRTH_POLL_MS = 500;
 
-  /** A value that only an update here can change is evaluated anew at every so many refreshes. */
-  private static final int REFRESHES_IF_STEADY = 24;
-
   /** Evaluating all of an actor's topics takes about one part in this many of the loop's time. */
   private static final int REST_FACTOR = 20;
 
@@ -88,10 +85,7 @@ final class StandingQuery {
   private boolean ended;
   private boolean awaitsBirth;
 
-  /** Whether the latest evaluation may have read the clock. */
-  private boolean timed;
-
-  private int quietRefreshes;
+  private long publishedAtMs;
 
   /** They are cancelled at the end, or they would keep the question, uncounted, until they ran. */
   private final List<Loop.Timer> timers = new ArrayList<>(2);
@@ -222,14 +216,7 @@ final class StandingQuery {
   private void evaluate() {
     outdated = false;
     long versionBefore = mark.version();
-    long clockReads = topics.ownership.clockReads();
-    quietRefreshes = 0;
-    ask(
-        question,
-        (answer, spentNanos) -> {
-          timed = topics.ownership.clockReads() != clockReads;
-          evaluated(answer, versionBefore, spentNanos);
-        });
+    ask(question, (answer, spentNanos) -> evaluated(answer, versionBefore, spentNanos));
   }
 
   private void ask(WatchKey asked, ObjLongConsumer<Answer> then) {
@@ -310,6 +297,7 @@ final class StandingQuery {
   private void publish(QueryResult fresh) {
     Check.that(!ofHome || fresh.version() >= mark.version(), "a watched value went back in time");
     value = fresh;
+    publishedAtMs = loop.millis();
     mark = topics.mark(fresh.version(), fresh.digest());
     charge();
     watchers.forEach(this::offer);
@@ -319,7 +307,10 @@ final class StandingQuery {
     Consumer<Change> tell = watcher.waiting;
     boolean undone = mark.undoes(watcher.seen);
     boolean news = mark.follows(watcher.seen) || mark.fallsShortOf(watcher.seen);
-    if (tell != null && value != null && (undone || news)) {
+    // A watcher that has nothing yet would take an old value, as from before a cut, for a new one.
+    boolean tooOld =
+        watcher.seen.equals(WatchCursor.START) && loop.millis() - publishedAtMs > Await.RENEW_MS;
+    if (tell != null && value != null && !tooOld && (undone || news)) {
       watcher.waiting = null;
       waiting--;
       shard.site().stats().add(HostStats.Event.WATCH_PUSHED);
@@ -380,10 +371,7 @@ final class StandingQuery {
       end(StandingQueries.NOT_HERE);
     } else {
       charge();
-      boolean steady = ofHome && relayRegion == 0 && !awaitsBirth && !timed;
-      if (!steady || ++quietRefreshes >= REFRESHES_IF_STEADY) {
-        outdate();
-      }
+      outdate();
       refreshLater();
     }
   }

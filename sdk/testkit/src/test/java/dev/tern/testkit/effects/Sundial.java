@@ -1,23 +1,22 @@
 package dev.tern.testkit.effects;
 
 import dev.tern.api.Actor;
-import dev.tern.api.Context;
 import dev.tern.api.Instances;
 import dev.tern.api.Query;
 import dev.tern.api.Update;
 
-/** Tells the time only once it has been uncovered. */
+/** Tells the time by a clock that Tern cannot see. */
 @Actor(Instances.SINGLE)
 public class Sundial {
-  private boolean uncovered;
+  private int polished;
 
   @Update
-  public void uncover() {
-    uncovered = true;
+  public int polish() {
+    return ++polished;
   }
 
   @Query
-  public long seconds(Context context) {
-    return uncovered ? context.now().getEpochSecond() : 0;
+  public long nanos() {
+    return System.nanoTime();
   }
 }

@@ -24,6 +24,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** That changes are pushed promptly and cheaply, in virtual time. Safety is the simulation's. */
 final class WatchTest {
@@ -149,20 +151,46 @@ final class WatchTest {
   }
 
   @Test
-  void aQuietQueryIsLeftAloneUnlessItReadsTheClock() {
+  void aQueryThatReadsAClockOfItsOwnIsEvaluatedEveryFiveSeconds() {
     scenario.deploy(new Catalog(List.of(SundialType.INSTANCE)));
-    scenario.settled(west, SundialRef.Requests.seconds("s").withMoveHere());
+    scenario.settled(west, SundialRef.Requests.polish("s"));
     List<Reading<Long>> seen = new ArrayList<>();
-    SundialRef.of(west.caller(), "s").watching().seconds(seen::add);
+    SundialRef.of(west.caller(), "s").watching().nanos(seen::add);
     scenario.world.runForMs(60_000);
-    assertThat(count(HostStats.Event.WATCH_EVALUATED)).isOne();
 
-    scenario.call(west, SundialRef.Requests.uncover("s"));
+    assertThat(seen).hasSizeBetween(12, 14);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aNewWatcherIsNotGivenAValueFromBeforeACut(boolean sharesClient) {
+    append(west, 1);
+    watchSingle(east);
+    SimClient late = sharesClient ? east : scenario.east.connect(CallerSettings.defaults());
+    scenario.partition();
+    append(west, 2);
+    scenario.world.runForMs(40_000);
+
+    List<Reading<Sight>> seen = watchSingle(late);
+    scenario.world.runForMs(10_000);
+    assertThat(seen).isEmpty();
+
+    scenario.heal();
+    scenario.world.runForMs(10_000);
+    assertThat(logs(seen)).containsExactly(List.of(1L, 2L));
+  }
+
+  @Test
+  void aNewWatcherOfAQuietActorIsGivenItsValuePromptly() {
+    append(west, 1);
+    watchSingle(east);
+    scenario.world.runForMs(40_000);
+
+    List<Reading<Sight>> seen = new ArrayList<>();
+    SingleProbeRef.of(east.caller(), "s").watching().look(seen::add);
     scenario.world.runForMs(PROMPT_MS);
-    assertThat(seen).hasSize(2);
 
-    scenario.world.runForMs(60_000);
-    assertThat(seen).hasSizeGreaterThanOrEqualTo(2 + 11);
+    assertThat(logs(seen)).containsExactly(List.of(1L));
   }
 
   @Test

@@ -1,0 +1,15 @@
+# C4004. A new watch was given a value from before a cut
+
+**Fixed.**
+
+**Found by** A test of the clients from outside.
+
+**Showed** In a partition, a player began to watch an actor abroad that another had watched since before. He was given a value of 40 s ago as confirmed and fresh.
+
+**Cause** Watchers share the latest value, at the host and at each client or gateway. Neither knew its age.
+
+**Fix** The host gives a new watch only a value of the last 5 s. A client or gateway whose value is older first makes a query, and passes the value on only if that finds the same.
+
+**Cost** A new listener of a quiet watch waits for one query, as its first listener did. Those that come together share it.
+
+**Test** `WatchTest#aNewWatcherIsNotGivenAValueFromBeforeACut` fails in both ways without the fix. `#aNewWatcherOfAQuietActorIsGivenItsValuePromptly` guards the other side.
