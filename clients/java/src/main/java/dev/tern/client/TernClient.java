@@ -151,6 +151,8 @@ public final class TernClient implements Tern, AutoCloseable {
                 switch (answer) {
                   case Answer.Refused it -> new Answer.InDoubt(it.reason());
                   case Answer.Invalid it when it.equals(UpdateReceipt.EXPIRED) -> RECEIPT_EXPIRED;
+                  case Answer.Invalid it when it.flaw() == Answer.Flaw.UNAUTHENTICATED ->
+                      new Answer.InDoubt(it.reason());
                   default -> answer;
                 });
     handOver(

@@ -319,6 +319,12 @@ class SecurityIT {
   void aTokenRunsOutOnAnOpenConnectionUnlessItIsRenewed() throws Exception {
     Request gold = PlayerRef.Requests.gold("eve");
     String call = "'op':'call','actor':'Player','method':'gold','args':[],'key':";
+    String receipt;
+    try (TernClient eve = connect(token("eve"))) {
+      served(eve, GuildRef.Requests.members("wrens"));
+      Answer enlisted = served(eve, GuildRef.Requests.enlist("wrens", "eve"));
+      receipt = requireNonNull(((Answer.Tentative) enlisted).receipt()).token();
+    }
     String brief = credentials.token(Identity.of("eve"), Duration.ofSeconds(8));
     Talk socket = new Talk();
     assertThat(socket.say("'op':'hello','token':'" + brief + "'")).contains("ok");
@@ -327,6 +333,7 @@ class SecurityIT {
       assertThat(served(client, gold)).isInstanceOf(Answer.Confirmed.class);
 
       until(() -> served(client, gold), is(Flaw.UNAUTHENTICATED));
+      assertThat(first(it -> client.inquire(receipt, it))).isInstanceOf(Answer.InDoubt.class);
       assertThat(socket.say(call + "'eve'")).contains("closed", "expired");
 
       client.renewToken(token("eve"));
