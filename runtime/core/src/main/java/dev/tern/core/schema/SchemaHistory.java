@@ -338,13 +338,16 @@ public record SchemaHistory(
         .following(backup.latest, last);
   }
 
-  /** Whether the last build of this schema to have been recorded is another. */
+  /**
+   * Whether the last build of this schema to have been recorded is another, or may be forgotten.
+   */
   private boolean superseded(Schema schema, long digest) {
     List<Long> known = schema.fingerprints();
     return builds.reversed().stream()
         .filter(it -> known.contains(it.fingerprint()))
-        .limit(1)
-        .anyMatch(it -> it.digest() != digest);
+        .findFirst()
+        .map(it -> it.digest() != digest)
+        .orElse(builds.size() == MOST_REMEMBERED);
   }
 
   private boolean leavesBehind(Conflict conflict, Schema build) {

@@ -139,6 +139,19 @@ final class SchemaHistoryTest {
   }
 
   @Test
+  void codeFromBeforeADropIsRefusedThoughItsBuildsAreForgotten() {
+    Schema both = hero("int gold, coins;");
+    Schema dropped = hero("@Dropped(\"gold\") :: int coins;");
+    SchemaHistory history = first(both, 1).with(both, 2, RANDOM);
+    for (int digest = 3; digest < 300; digest++) {
+      history = history.with(dropped, digest, RANDOM);
+      assertThat(history.objectionToServingOn(both, 1)).contains("Hero.gold");
+    }
+
+    assertThat(history.objectionToServingOn(dropped, 3)).isEmpty();
+  }
+
+  @Test
   void aBackupFromBeforeAConstantWasDroppedIsSaidToHoldIt() {
     String before = "enum Metal { BRONZE, IRON } Metal sword;";
     String since = "@Dropped(\"BRONZE\") enum Metal { IRON } Metal sword;";
