@@ -321,8 +321,8 @@ class SecurityIT {
     String call = "'op':'call','actor':'Player','method':'gold','args':[],'key':";
     String receipt;
     try (TernClient eve = connect(token("eve"))) {
-      served(eve, GuildRef.Requests.members("wrens"));
-      Answer enlisted = served(eve, GuildRef.Requests.enlist("wrens", "eve"));
+      Request enlist = GuildRef.Requests.enlist("wrens", "eve");
+      Answer enlisted = until(() -> served(eve, enlist), Answer.Tentative.class::isInstance);
       receipt = requireNonNull(((Answer.Tentative) enlisted).receipt()).token();
     }
     String brief = credentials.token(Identity.of("eve"), Duration.ofSeconds(8));
