@@ -11,8 +11,11 @@ import dev.tern.local.LocalClusterException;
 import dev.tern.recovery.Restore;
 import dev.tern.server.AppScanner;
 import dev.tern.server.config.BadConfig;
+import dev.tern.store.postgres.PostgresDatabase;
+import dev.tern.store.postgres.PostgresStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -219,6 +222,25 @@ final class UpCommand extends ClusterCommand implements Runnable {
         && !app.resolveSibling("classes").toFile().isDirectory();
   }
 
+  /** For each node. A loop that finds no free connection would wait for one without end. */
+  private int mostLoopsOn(String url) {
+    int free;
+    try {
+      free = PostgresDatabase.freeConnections(url);
+    } catch (SQLException _) {
+      // It may still be starting. If not, the founding says what is wrong.
+      return Integer.MAX_VALUE;
+    }
+    int perLoop = regions * nodes * PostgresStore.MOST_CONNECTIONS;
+    long needed = (long) perLoop * (loops != null ? loops : 1);
+    if (needed > free) {
+      throw new LocalClusterException(
+          "The cluster needs up to %d connections to PostgreSQL, which has %d free. Raise its max_connections, or lower --regions, --nodes or --loops."
+              .formatted(needed, free));
+    }
+    return free / perLoop;
+  }
+
   private ClusterSpec spec(List<Restore.Source> sources) {
     if (regions < 1 || nodes < 1) {
       throw new LocalClusterException("--regions and --nodes must be 1 or more.");
@@ -239,15 +261,13 @@ final class UpCommand extends ClusterCommand implements Runnable {
     if (standby != null) {
       settings.put("standby.at_founding", standby);
     }
+    int loopsEach = loops != null ? loops : machine.loopsForEachOf(regions * nodes, heap);
     if (postgresUrl != null) {
       settings.put("store.postgres_url", postgresUrl);
+      loopsEach = Math.min(loopsEach, mostLoopsOn(postgresUrl));
     }
     return ClusterSpec.builder()
-        .regions(
-            regions,
-            nodes,
-            loops != null ? loops : machine.loopsForEachOf(regions * nodes, heap),
-            heap)
+        .regions(regions, nodes, loopsEach, heap)
         .basePort(basePort)
         .apps(apps.isEmpty() ? List.of(ClusterSpec.appOf(Player.class)) : apps)
         .settings(security.addTo(settings, apps.isEmpty()))

@@ -38,6 +38,14 @@ public record PostgresDatabase(String url, String schema, String identity, boole
           AND (current_setting('synchronous_standby_names') <> ''
             OR NOT current_setting('tern.needs_standby')::boolean)) = 1""";
 
+  /** The one that asks counts as free. */
+  private static final String FREE_CONNECTIONS =
+      """
+      SELECT current_setting('max_connections')::int + 1 - sum(numbackends)
+        - CASE WHEN current_setting('is_superuser')::boolean THEN 0
+          ELSE current_setting('superuser_reserved_connections')::int END
+      FROM pg_stat_database""";
+
   /** Seconds of silence after which a server is given up, and the URL is tried afresh. */
   private static final String SILENCE_S = "10";
 
@@ -105,6 +113,14 @@ public record PostgresDatabase(String url, String schema, String identity, boole
     try (Connection connection = dial(url, schema);
         Statement sql = connection.createStatement()) {
       sql.execute("DROP SCHEMA IF EXISTS " + quoted(schema) + " CASCADE");
+    }
+  }
+
+  /** How many more connections the server would take from the URL's user. */
+  public static int freeConnections(String url) throws SQLException {
+    try (Connection connection = dial(url, "pg_catalog");
+        Statement sql = connection.createStatement()) {
+      return Integer.parseInt(value(sql, FREE_CONNECTIONS));
     }
   }
 

@@ -21,8 +21,11 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** One loop's way to a region's store in PostgreSQL. It takes at most five connections. */
+/** One loop's way to a region's store in PostgreSQL. */
 public final class PostgresStore implements Store, AutoCloseable {
+  /** One for each kind of request, opened when the first of that kind is made. */
+  public static final int MOST_CONNECTIONS = 5;
+
   private static final String FENCE =
       "SELECT * FROM fence(?, ?) WHERE " + PostgresDatabase.STILL_FIT;
 

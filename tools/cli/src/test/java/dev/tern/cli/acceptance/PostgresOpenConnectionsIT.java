@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tern.core.port.Result;
 import dev.tern.core.store.Store;
+import dev.tern.local.ClusterSpec;
 import dev.tern.store.postgres.PostgresDatabase;
 import dev.tern.store.postgres.PostgresStore;
 import dev.tern.testkit.contract.Batch;
@@ -41,6 +42,19 @@ final class PostgresOpenConnectionsIT {
   void stop() {
     transport.close();
     server.close();
+  }
+
+  @Test
+  void aClusterThatNeedsMoreConnectionsThanAreFreeIsNotStarted() throws IOException {
+    try (var cluster = new TestCluster(PostgresOpenConnectionsIT.class)) {
+      var up =
+          cluster.attempt(
+              "up --regions 3 --loops 4 --heap-mib 384 --postgres %s --base-port %d"
+                  .formatted(server.url(), ClusterSpec.freeBasePort()));
+
+      assertThat(up.exitCode()).isOne();
+      assertThat(up.output()).contains("needs up to 180 connections", "max_connections");
+    }
   }
 
   @Test
