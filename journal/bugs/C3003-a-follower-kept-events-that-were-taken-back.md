@@ -12,6 +12,10 @@
 
 **Left** One whose numbers jump is not told that earlier events were taken back too. It looks like any follower that fell behind, and to end those would refuse ordinary use. The log would have to learn of each restore, as for O909b.
 
+**Why no follower can tell** One log keeps events 1 to 3 and gets 102 more. Another goes back to event 1 and gets 104, the last 101 of them the same. Both then store the very same bytes.
+
+**Tried** A follower ended whenever the log no longer had the stamp of its last event. The marked case passed. But that ends each one that has only fallen behind, whose numbers are promised to jump, so it was undone. `EventFollowerTest#oneThatHasOnlyFallenSoFarBehindGoesOn` now forbids it.
+
 **Cost** One more event in each full log.
 
 **Test** `EventFollowerTest`, whose `evenIfTheLogHasDroppedEventsThatItLacks` is expected to fail.

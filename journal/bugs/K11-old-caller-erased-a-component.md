@@ -1,6 +1,6 @@
 # K11. An old caller that passed a record back erased its new component
 
-Fixed. The schema check now refuses a new field anywhere in the parameters of an update or a task, so no value is made up: see [the design](../missing-values.md).
+**Partly fixed.** Nothing is erased, but a call that lacks a field is not run. The schema check now refuses a new field anywhere in the parameters of an update or a task, so no value is made up: see [the design](../missing-values.md).
 `OlderCallTest#aNewFieldAnywhereInAParameterIsRefused` fails without that. The guards below, and their tests, are gone. The two marked cases began with a build that is now refused.
 
 A letter, reminder, journaled update or task call that an earlier release stored may lack a field which that release let a parameter gain. At first it was read as zero:
@@ -16,6 +16,10 @@ and only such a struct is excused. To write `null` for each would have needed no
 
 **Cost** Earlier releases wrote no mark. So a call that they stored from JSON with a field left out is not run either, and the changelog says to let those drain.
 A dead letter stores only its kind of cause, so it is the receiver's log that names the field. A host that has yet to hear of a drop rejects the call.
+
+**Left** Such a call is not run even if it would do no harm: `OlderCallTest#oneThatWouldEraseNothingIsRun` is marked as expected to fail. It takes a call from a release before `77c1a9ed`, and ends in an `orElse`, a dead letter, a rejection or a listed task.
+To run it, a value must be made up, since its sender never had one. Whether that does harm can depend on code that runs days later, or in another actor. Trial runs were built to find out, and missed such cases, as the history shows.
+Nor can an `Optional` that JSON left out be excused. Those releases wrote no mark and did not record when a parameter grew, so its bytes are those of the reminder that erased a value.
 
 The rest of this page is the history of the earlier fixes.
 

@@ -1,5 +1,7 @@
 # M32. A view left out the tentative updates that its host could not run
 
+**Fixed.** No view leaves out an update. A node without the update's code can compute no right one, so its refusal below cannot be avoided.
+
 **Showed** (a) In an upgrade, a node of the older build took over a journal that held an update of a new method. Its view had the updates before and after that one, and not it.
 (b) An `@OnLoad` that threw once made a view of the bare prefix, without any of the three updates that waited.
 

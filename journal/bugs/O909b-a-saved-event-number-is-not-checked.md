@@ -14,6 +14,7 @@
 | --- | --- |
 | End a follower whose number is beyond the log | It misses the case above, and would end one that has only come to a region whose copy is behind. |
 | Give the listener a cursor to save | It is a new call in three clients, and mends no program that saves numbers. |
-| Never use a number twice | The log would have to learn of each restore, alike at every copy. This is the one left to try. It would lose no event, though it would not say that some were taken back. |
+| End a follower that has no stamp to check | Tried. The marked case passes, and so ends every program that resumes from a saved number, which is what the number is for. `EventFollowerTest#soDoesOneThatStartsFromASavedNumber` now forbids it. |
+| Never use a number twice | Not built. After a lost region or a promotion, the highest number is lost with the state, so numbers would have to leap by era. The log would have to store where they leap, and learn of it alike at every copy, which changes what actors store. Each follower would take the leap for missed events, and none would be told that some were taken back. |
 
 **Test** `SavedEventNumberTest` is expected to fail.

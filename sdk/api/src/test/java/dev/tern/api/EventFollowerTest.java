@@ -47,6 +47,24 @@ final class EventFollowerTest {
     itEndsIfSomeOfThoseWereTakenBack(103);
   }
 
+  @Test
+  void oneThatHasOnlyFallenSoFarBehindGoesOn() {
+    Watch follower = followAndGoBackTo(3, 101);
+
+    assertThat(follower.ended()).isNotDone();
+    assertThat(heard).hasSize(103).endsWith(200);
+  }
+
+  @Test
+  void soDoesOneThatStartsFromASavedNumber() {
+    Watch follower = follow(2, after -> CompletableFuture.completedFuture(log.after(after)));
+    publish(1, 4);
+    push();
+
+    assertThat(follower.ended()).isNotDone();
+    assertThat(heard).containsExactly(3, 4);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 10, 100})
   void itGoesOnIfNoneWas(int publishedSince) {

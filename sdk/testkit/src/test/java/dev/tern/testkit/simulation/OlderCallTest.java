@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No build may take a parameter for which an older call has no value. */
 final class OlderCallTest {
@@ -237,6 +238,28 @@ final class OlderCallTest {
 
     assertThat(shown()).contains("edge=6", "ice");
     assertThat(scenario.cluster.nodes().stream().mapToLong(SimNode::deadLetters).sum()).isOne();
+  }
+
+  @Test
+  @ExpectedToFail("K11")
+  void oneThatWouldEraseNothingIsRun() {
+    String shared =
+        """
+        long edge;
+        @Update void wield(Sword given) { edge = given.edge(); }
+        @Update void carve() {}
+        @Query String show() { return "edge=" + edge; }
+        @Update void later(UpdateContext context, Sword it) {
+          context.remind("wield", Duration.ofSeconds(60), KnightRef.self().wield(it));
+        }
+        """;
+    deployAndCarve(Instances.SINGLE, shared + "record Sword(long edge) {}");
+    assertThat(call(withOlderSword("ana", "later"))).isInstanceOf(Answer.Confirmed.class);
+    deployAndCarve(Instances.SINGLE, shared + "record Sword(long edge, long runes) {}");
+
+    scenario.world.runForMs(120_000);
+
+    assertThat(shown()).isEqualTo("edge=5");
   }
 
   private static SchemaHistory after(String source) {
