@@ -3,6 +3,7 @@ package dev.tern.api.spi.codec;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.EnumSet;
@@ -56,13 +57,15 @@ public record CollectionCodec<E, C extends Collection<E>>(
     if (out.sharing() instanceof SharedWriting sharing) {
       sharing.note(items, this);
     }
-    Sizes.write(items.size(), out);
+    // Another class may be thread-safe, and change between its size and its elements.
+    Collection<E> steady = items.getClass() == loadedAs ? items : new ArrayList<>(items);
+    Sizes.write(steady.size(), out);
     if (Ordering.isOrdered(items)) {
-      for (E item : items) {
+      for (E item : steady) {
         element.write(item, out, depth);
       }
     } else {
-      Ordering.writeSorted(items, (item, bytes) -> element.write(item, bytes, depth), out);
+      Ordering.writeSorted(steady, (item, bytes) -> element.write(item, bytes, depth), out);
     }
   }
 

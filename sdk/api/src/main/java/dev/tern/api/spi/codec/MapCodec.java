@@ -3,8 +3,12 @@ package dev.tern.api.spi.codec;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
+import java.util.AbstractMap.SimpleImmutableEntry;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.EnumMap;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.function.IntFunction;
@@ -54,14 +58,22 @@ public record MapCodec<K, V, M extends Map<K, V>>(
     if (out.sharing() instanceof SharedWriting sharing) {
       sharing.note(map, this);
     }
-    Sizes.write(map.size(), out);
+    Collection<Map.Entry<K, V>> entries = map.getClass() == loadedAs ? map.entrySet() : copyOf(map);
+    Sizes.write(entries.size(), out);
     if (Ordering.isOrdered(map)) {
-      for (Map.Entry<K, V> entry : map.entrySet()) {
+      for (Map.Entry<K, V> entry : entries) {
         writeEntry(entry, out, depth);
       }
     } else {
-      Ordering.writeSorted(map.entrySet(), (entry, bytes) -> writeEntry(entry, bytes, depth), out);
+      Ordering.writeSorted(entries, (entry, bytes) -> writeEntry(entry, bytes, depth), out);
     }
+  }
+
+  /** A thread-safe map may change between its size and its entries. */
+  private List<Map.Entry<K, V>> copyOf(M map) {
+    List<Map.Entry<K, V>> entries = new ArrayList<>();
+    map.forEach((itsKey, itsValue) -> entries.add(new SimpleImmutableEntry<>(itsKey, itsValue)));
+    return entries;
   }
 
   @Override

@@ -1,0 +1,60 @@
+package dev.tern.api.spi.codec;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentSkipListSet;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** An argument may be a thread-safe collection that changes while it is written. */
+final class ChangingCollectionsTest {
+  @Test
+  void aSetArrivesWhole() {
+    Set<String> online = new ConcurrentSkipListSet<>(List.of("ana", "bo", "cy"));
+    Codec<Set<String>> codec = CollectionCodec.set(new Meddling(online), LinkedHashSet::new);
+
+    assertThat(sent(codec, online)).containsExactly("ana", "bo", "cy");
+  }
+
+  @Test
+  void soDoesAMap() {
+    Map<String, String> rooms = new ConcurrentSkipListMap<>(Map.of("a", "x", "b", "y", "cy", "z"));
+    Codec<Map<String, String>> codec =
+        new MapCodec<>(new Meddling(rooms.keySet()), Codecs.STRING, LinkedHashMap::new);
+
+    assertThat(sent(codec, rooms)).containsOnlyKeys("a", "b", "cy");
+  }
+
+  private static <T> @Nullable T sent(Codec<T> codec, T value) {
+    Output out = new Output();
+    codec.write(value, out, 0);
+    return codec.read(new Input(out.toBytes()), 0);
+  }
+
+  /** Takes "cy" away as it writes, as another thread might. */
+  private record Meddling(Set<String> names) implements Codec<String> {
+    @Override
+    public Shape shape() {
+      return Codecs.STRING.shape();
+    }
+
+    @Override
+    public void write(@Nullable String value, Output out, int depth) {
+      names.remove("cy");
+      Codecs.STRING.write(value, out, depth);
+    }
+
+    @Override
+    public @Nullable String read(Input in, int depth) {
+      return Codecs.STRING.read(in, depth);
+    }
+  }
+}
