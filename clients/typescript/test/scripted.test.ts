@@ -48,6 +48,17 @@ describe("against scripted nodes", { timeout: 60_000 }, () => {
     await assert.rejects(abandoned, InDoubt);
   });
 
+  test("an endless timeout does not end a call at once", async (t) => {
+    const script = new Script(t, { timeoutMs: Infinity });
+    const entries = script.client.actor(SingleLog, "k").entries();
+    const ended = Promise.allSettled([entries]);
+    const socket = await script.asked();
+    await sleep(20);
+    socket.answer(CONFIRMED);
+
+    assert.deepEqual(await ended, [{ status: "fulfilled", value: 1 }]);
+  });
+
   test("a key that is in doubt stays so when its repeat reaches no node", async (t) => {
     const script = new Script(t);
     const log = script.client.actor(SingleLog, "k");
