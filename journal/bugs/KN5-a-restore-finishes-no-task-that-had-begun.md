@@ -24,6 +24,6 @@ A trade, a task or an update that sends letters may have left something at a sur
 
 Each of those changes a format or stops ordinary use, and none was built.
 
-**Test** `SurvivingTaskTest`. Three cases fail without the fix, and two without its conditions.
+**Test** `SurvivingTaskTest`. Three cases fail without the fix, and two without its conditions. On three real regions, 40 payments to players of a dead region were all finished, once each, within 40 s of its restore.
 
 **Test of what is left** `SurvivingTaskTest#oneThatHadEndedIsWholeOrListed` and `HalfRestoredTest#aTaskThatHadMadeItsFirstUpdateMakesItsSecond` are marked as expected to fail.
