@@ -30,6 +30,9 @@ public final class StandbyGate {
   /** By then the spare should have stepped in. */
   private static final int STALLED_AFTER_MS = 1400;
 
+  /** For so long a build with no marked method bears with holders that are far behind. */
+  static final long SLOWNESS_BORNE_MS = 30_000;
+
   private static final int MOST_BYTES = 64 << 20;
   private static final int OVERHEAD_BYTES = 128;
   private static final int POLL_AGAIN_MS = 20;
@@ -65,6 +68,11 @@ public final class StandbyGate {
   private LogVector oldestWanted = LogVector.NONE;
 
   private long oldestWantedAtMs;
+
+  /** Since when every sweep has found an output that had waited for long. */
+  private long farBehindSinceMs = Long.MAX_VALUE;
+
+  private Runnable onWornOut = () -> {};
   private long heldBytes;
   private long dropped;
   private boolean sweeping;
@@ -117,7 +125,21 @@ public final class StandbyGate {
 
   /** Whether an output that comes now might never leave. Holders that advance can be that slow. */
   public boolean mayDrop() {
-    return waitedMs() > LONGEST_WAIT_MS / 2 || stalled();
+    return farBehind() || stalled();
+  }
+
+  private boolean farBehind() {
+    return waitedMs() > LONGEST_WAIT_MS / 2;
+  }
+
+  /** Whether its outputs have been far behind, without a break, for longer than is borne. */
+  boolean wornOut() {
+    return farBehind() && farBehindSinceMs < loop.millis() - SLOWNESS_BORNE_MS;
+  }
+
+  /** Sets who is told, again and again, while it is {@link #wornOut}. */
+  void onWornOut(Runnable listener) {
+    onWornOut = listener;
   }
 
   /** How long the oldest output for another region has waited, or 0 if there is none. */
@@ -262,6 +284,10 @@ public final class StandbyGate {
   private void sweep() {
     sweeping = false;
     release();
+    farBehindSinceMs = farBehind() ? Math.min(farBehindSinceMs, loop.millis()) : Long.MAX_VALUE;
+    if (wornOut()) {
+      onWornOut.run();
+    }
     if (heldBytes > 0 && !sweeping) {
       sweepLater();
     }

@@ -24,7 +24,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps a region's entry in the topology true: it chooses the holders, says when they are ready,
  * and replaces them. The host of shard 0 does that. Each step is worked out afresh and installed by
- * the directory, so two that act at once do no harm.
+ * the directory, so two that act at once do no harm. Any host whose gate is worn out may give up
+ * holders that are far behind, since a new host of shard 0 cannot know for how long they have been.
  *
  * <p>A term is begun by an empty commit in every group, after which hosts wait at the gate. What
  * left before that is covered by a second round of them. Once that is stored, the term is ready.
@@ -41,7 +42,6 @@ public final class StandbyKeeper {
   private static final long EXCUSED_AFTER_MS = 3000;
 
   private static final long SILENT_MS = 2700;
-  private static final long SLOWNESS_BORNE_MS = 30_000;
   private static final long PROBE_AFTER_MS = 1000;
   private static final long IN_REACH_FOR_MS = 1500;
 
@@ -100,6 +100,7 @@ public final class StandbyKeeper {
     this.directory = directory;
     this.cluster = cluster;
     this.gate = gate;
+    gate.onWornOut(this::wake);
   }
 
   /** Says that the owners or the topology have changed. */
@@ -118,9 +119,13 @@ public final class StandbyKeeper {
     Standby plan = gate.plan();
     return (plan.phase() == Phase.FILLING || plan.phase() == Phase.READY)
         && plan.equals(cluster.topology().standby(cluster.region()))
-        && cluster.address().equals(cluster.owner(0))
+        && (ownsShardZero() || (!anyMarked && gate.wornOut()))
         && !cluster.topology().gone(cluster.region())
         && !cluster.storeTrust().stopped();
+  }
+
+  private boolean ownsShardZero() {
+    return cluster.address().equals(cluster.owner(0));
   }
 
   private void tick(Shipping shipping) {
@@ -194,6 +199,9 @@ public final class StandbyKeeper {
     }
     boolean ready = plan.phase() == Phase.READY;
     boolean stalls = mustBeExcused(plan) && inReachSinceMs <= loop.millis() - IN_REACH_FOR_MS;
+    if (!stalls && !ownsShardZero()) {
+      return;
+    }
     int standby =
         choice.standby(any(StandbyKeeper::isOverdue) || isOutdone(choice) ? plan.region() : 0);
     int spare = choice.spareBeside(standby);
@@ -332,7 +340,8 @@ public final class StandbyKeeper {
       return false;
     }
     return plan.spare() == 0
-        || nowMs - inTimeAtMs > SLOWNESS_BORNE_MS
+        || nowMs - inTimeAtMs > StandbyGate.SLOWNESS_BORNE_MS
+        || gate.wornOut()
         || heard.entrySet().stream()
             .anyMatch(
                 it ->
