@@ -91,15 +91,16 @@ record RegionLeave(HostLoop host, String name) {
 
   private Progress afterLeaving(
       List<Address> directoryMembers, Topology.Region own, Topology topology) {
-    if (new SiteDuties(topology, own).beforeDestruction().orElse(null) instanceof String duty) {
+    SiteDuties duties = new SiteDuties(topology, own);
+    if (duties.beforeDestruction().orElse(null) instanceof String duty) {
       return new Progress(false, name + " has left, but keep its nodes running: " + duty);
     }
     return directoryMembers.stream().anyMatch(member -> member.region().equals(name))
         ? new Progress(false, "moving the directory's replica to another region")
         : new Progress(
             true,
-            "%s has left, and %s is its heir; its nodes and disks may be destroyed"
-                .formatted(name, heirOf(own, topology)));
+            "%s has left, and %s is its heir; %s"
+                .formatted(name, heirOf(own, topology), duties.fateOfMachines()));
   }
 
   private static String heirOf(Topology.Region own, Topology topology) {

@@ -42,6 +42,14 @@ public record SiteDuties(Topology topology, Region site) {
         .or(() -> wards().stream().map(this::awaitsRelease).findFirst());
   }
 
+  /** What may be done with its machines once it has left, and nobody needs them on its account. */
+  public String fateOfMachines() {
+    Region holder = topology.siteOf(site);
+    return holder.id() == site.id()
+        ? "its nodes and disks may be destroyed"
+        : "it ran on the machines of %s, so destroy none on its account".formatted(holder.name());
+  }
+
   /** Why an erasure cannot end, if the site has gone and its machines run on for a guest. */
   public Optional<String> beforeErasure() {
     return topology.guestsOf(site.id()).stream()

@@ -50,6 +50,18 @@ class SiteDutiesTest {
     assertThat(new SiteDuties(topology.with(active), active).beforeErasure()).isEmpty();
   }
 
+  @Test
+  void aGuestThatHasLeftDoesNotGiveAwayItsHoldersMachines() {
+    Region guest =
+        WEST.with(Standby.NEVER.renewed(EAST.id(), 0, 1).promoted()).with(Standing.LEFT, EAST.id());
+    Topology topology = Topology.EMPTY.with(EAST).with(guest).with(LEFT);
+
+    assertThat(new SiteDuties(topology, guest).fateOfMachines())
+        .contains("machines of east")
+        .doesNotContain("may be destroyed");
+    assertThat(new SiteDuties(topology, LEFT).fateOfMachines()).contains("may be destroyed");
+  }
+
   private static Optional<String> needOf(Standby west) {
     return new SiteDuties(Topology.EMPTY.with(EAST).with(WEST.with(west)).with(LEFT), LEFT)
         .beforeDestruction();
