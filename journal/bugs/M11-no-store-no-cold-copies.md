@@ -14,6 +14,9 @@ An id that a node draws now bears a mark, and its first attempt needs no stored 
 Seed 686367787226 broke the first version: a late first attempt of an update that had been confirmed before its copy was evicted was shown twice. `RecentClients` now has such updates refused.
 Seed 351171585524 broke it too: a delta that followed the glimpsed state was saved as if it followed the stored one, and the copy could not be loaded again. `ConfirmedPrefixTest` holds that.
 
+**Weighed** The marked case is a shard that has no copies, and so no list. Its next owner cannot tell that from a disk of before the lists, and refuses new actors for the 2 to 3 s until it has looked.
+An empty page, written at a shard's first opening, would close that gap. It was not built, since it changes what every shard stores, and full lists and possible repeats would still be refused.
+
 **Test** `StoreAwayTest`, whose three cases failed before and pass, and `StandInTest`. The `store` scenario of the check then served all of 757 calls (R5.b).
 
 **Actors that the region has not used** were still refused if no sequencer answered, since a host could not tell them from those whose state is only in its store.

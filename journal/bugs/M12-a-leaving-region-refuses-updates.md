@@ -13,6 +13,9 @@ They are closed for good only once the journals are empty and the heir has answe
 A closed copy refused until the region had left, which took some 3 s. It now journals an update as ever, but issues no receipt, and answers with the verdict. So the leave need not wait for such updates,
 and the heir need not know of them. One that has no verdict when the region goes is in doubt, and its key tells in any region.
 
+**Weighed** By reading, and not built: to issue receipts until the end. Each would have to reach the heir before the region may go, so a steady caller would keep it from leaving.
+`ExceptionsAtCopiesTest#aLeavingRegionWhoseShardsHaveLatelyMovedRefusesNoUpdate` shows the second of the refusals below, and is expected to fail.
+
 **Test** `ExceptionsAtCopiesTest#aLeavingRegionThatIsCutOffStillTakesTentativeUpdates`. It failed before, and passes. `LastUpdatesTest` holds the rest.
 The `regions` scenario of the check had broken R37 in every run, and then held it in 444 calls.
 

@@ -11,6 +11,8 @@
 **Left** For 20 minutes after a shard has moved, the heights of its earlier marks are not known, and the notes decide as before. They also do for a stream whose hash, one of 128, is shared by another with a higher serial.
 This could be mended by storing each stream's height in every commit, or by asking the caller whether its update is still its newest. Neither was built. M70 was a wrong answer, so its fix stays.
 
+**Weighed** Both ways change a format, one what is stored and one what is sent.
+
 **Test** `StandInTest#aClientThatHasLatelyUpdatedTheActorIsServedUnlessItWasOvertaken` failed before, and passes. `#soItIsAfterTheShardHasMoved` is expected to fail.
 
 **Cost** A look-up in a small table for each update of a Java client, and up to about 6 KiB for each shard.

@@ -120,13 +120,25 @@ final class ExceptionsAtCopiesTest implements StoppableType.Judge {
   @Test
   @ExpectedToFail("M12")
   void aLeavingRegionTakesTentativeUpdatesUntilItHasLeft() {
+    assertThat(firstAnswerLateInALeave()).isInstanceOf(Answer.Tentative.class);
+  }
+
+  @Test
+  @ExpectedToFail("M12")
+  void aLeavingRegionWhoseShardsHaveLatelyMovedRefusesNoUpdate() {
+    scenario.east.nodes().forEach(SimNode::crash);
+    scenario.east.nodes().forEach(SimNode::start);
+    world.runForMs(15_000);
+
+    assertThat(firstAnswerLateInALeave()).isNotInstanceOf(Answer.Refused.class);
+  }
+
+  private Answer firstAnswerLateInALeave() {
     scenario.east.nodes().getFirst().requestLeave("west");
     assertThat(world.runUntil(() -> scenario.east.is(Standing.LEAVING), MINUTE_MS)).isTrue();
     world.runForMs(500);
     assertThat(scenario.east.is(Standing.LEAVING)).isTrue();
-
-    assertThat(scenario.call(scenario.inEast, append(1)).getFirst())
-        .isInstanceOf(Answer.Tentative.class);
+    return scenario.call(scenario.inEast, append(1)).getFirst();
   }
 
   /** The update has no key of its caller's, so it can be no repeat. */

@@ -90,9 +90,12 @@ final class HostMemoryTest {
 
   @Test
   void thoseThatFoundNoRoomAreRejectedLikeTheOthersIfTheUpgradeNeverComes() {
-    List<List<Answer>> waiting = assertConfirmedBesideQueuesThatWait(55);
+    List<List<Answer>> waiting = assertConfirmedBesideQueuesThatWait(52);
+    assertThat(west.queuedBytes()).as("some were dropped").isLessThan(52_000_000);
 
-    scenario.world.runForMs(21 * 60_000);
+    for (int minute = 0; minute < 21 && waiting.stream().anyMatch(it -> it.size() == 1); minute++) {
+      scenario.world.runForMs(60_000);
+    }
 
     assertThat(waiting).allMatch(it -> it.getLast() instanceof Answer.Rejected);
     assertThat(west.queuedBytes()).isZero();
