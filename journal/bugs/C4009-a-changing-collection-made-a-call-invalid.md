@@ -8,7 +8,7 @@
 
 **Cause** The codec wrote the size, and then whatever elements the set had by then.
 
-**Fix** It writes from a copy, unless the collection has the class that a load gives it. None of those is thread-safe.
+**Fix** It writes from a copy, unless the collection has the class that a load gives it. None of those is thread-safe. The copy of a concurrent set or map has each key once, which a first fix missed (C4105).
 
 **Cost** One copy of each such collection that is written.
 

@@ -7,6 +7,8 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.EnumSet;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
@@ -57,8 +59,7 @@ public record CollectionCodec<E, C extends Collection<E>>(
     if (out.sharing() instanceof SharedWriting sharing) {
       sharing.note(items, this);
     }
-    // Another class may be thread-safe, and change between its size and its elements.
-    Collection<E> steady = items.getClass() == loadedAs ? items : new ArrayList<>(items);
+    Collection<E> steady = items.getClass() == loadedAs ? items : copyOf(items);
     Sizes.write(steady.size(), out);
     if (Ordering.isOrdered(items)) {
       for (E item : steady) {
@@ -67,6 +68,13 @@ public record CollectionCodec<E, C extends Collection<E>>(
     } else {
       Ordering.writeSorted(steady, (item, bytes) -> element.write(item, bytes, depth), out);
     }
+  }
+
+  /** A thread-safe one may change between its size and its elements, and show an element twice. */
+  private Collection<E> copyOf(C items) {
+    return items instanceof Set && Keys.mayRepeat(items)
+        ? new LinkedHashSet<>(items)
+        : new ArrayList<>(items);
   }
 
   @Override

@@ -1,6 +1,9 @@
 package dev.tern.api.spi.codec;
 
+import static java.util.Spliterator.CONCURRENT;
+
 import dev.tern.api.spi.Malformed;
+import java.util.Collection;
 import java.util.Set;
 import java.util.SortedSet;
 
@@ -25,6 +28,11 @@ final class Keys {
       throw new Malformed("a map has one decimal key twice, as 1.5 and 1.50 are in a sorted one");
     }
     requireAll(written, read, key);
+  }
+
+  /** Whether a key that is removed and added again during a pass can be met twice in it. */
+  static boolean mayRepeat(Collection<?> keys) {
+    return !(keys instanceof SortedSet) && keys.spliterator().hasCharacteristics(CONCURRENT);
   }
 
   static Malformed merged(int written, int read, String keys) {

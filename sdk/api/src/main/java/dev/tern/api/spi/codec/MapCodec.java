@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.EnumMap;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -69,8 +70,11 @@ public record MapCodec<K, V, M extends Map<K, V>>(
     }
   }
 
-  /** A thread-safe map may change between its size and its entries. */
-  private List<Map.Entry<K, V>> copyOf(M map) {
+  /** A thread-safe map may change between its size and its entries, and show a key twice. */
+  private Collection<Map.Entry<K, V>> copyOf(M map) {
+    if (Keys.mayRepeat(map.keySet())) {
+      return new LinkedHashMap<>(map).entrySet();
+    }
     List<Map.Entry<K, V>> entries = new ArrayList<>();
     map.forEach((itsKey, itsValue) -> entries.add(new SimpleImmutableEntry<>(itsKey, itsValue)));
     return entries;

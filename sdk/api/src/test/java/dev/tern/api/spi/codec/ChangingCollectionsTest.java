@@ -4,11 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
+import java.util.AbstractSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.Spliterator;
+import java.util.Spliterators;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +35,36 @@ final class ChangingCollectionsTest {
         new MapCodec<>(new Meddling(rooms.keySet()), Codecs.STRING, LinkedHashMap::new);
 
     assertThat(sent(codec, rooms)).containsOnlyKeys("a", "b", "cy");
+  }
+
+  @Test
+  void anElementThatIsMetTwiceIsSentOnce() {
+    Codec<Set<String>> codec = CollectionCodec.set(Codecs.STRING, LinkedHashSet::new);
+    Output twice = new Output();
+    Output once = new Output();
+
+    codec.write(new Rejoining(), twice, 0);
+    codec.write(Set.of("ana"), once, 0);
+
+    assertThat(twice.toBytes()).isEqualTo(once.toBytes());
+  }
+
+  /** A concurrent set as it seems while "ana" leaves it and joins again. */
+  private static final class Rejoining extends AbstractSet<String> {
+    @Override
+    public Iterator<String> iterator() {
+      return List.of("ana", "ana").iterator();
+    }
+
+    @Override
+    public Spliterator<String> spliterator() {
+      return Spliterators.spliteratorUnknownSize(iterator(), Spliterator.CONCURRENT);
+    }
+
+    @Override
+    public int size() {
+      return 1;
+    }
   }
 
   private static <T> @Nullable T sent(Codec<T> codec, T value) {
