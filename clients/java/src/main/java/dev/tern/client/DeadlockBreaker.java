@@ -4,7 +4,6 @@ import dev.tern.api.InDoubt;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -66,14 +65,14 @@ final class DeadlockBreaker {
     Duration waited = Duration.ZERO;
     do {
       long seenTurn = turnToWatch();
-      Object seenWait = presentWait();
-      if (seenWait != null && !probing.getAndSet(true)) {
+      boolean waits = clientWaits();
+      if (waits && !probing.getAndSet(true)) {
         waited = Duration.ZERO;
         loop.execute(() -> probing.set(false));
       }
       LockSupport.parkNanos(patience.toNanos());
       // An idle thread may wait too, but has then run the probe.
-      boolean stuck = seenWait != null && seenWait.equals(presentWait()) && probing.get();
+      boolean stuck = waits && clientWaits() && probing.get();
       waited = stuck ? waited.plus(patience) : Duration.ZERO;
       if (waited.compareTo(LONGEST_WAIT) >= 0) {
         List.copyOf(open).forEach(DeadlockBreaker::fail);
@@ -96,15 +95,8 @@ final class DeadlockBreaker {
     Thread.startVirtualThread(() -> call.completeExceptionally(new InDoubt(ClientFuture.WAITED)));
   }
 
-  /** What stands for the client's present wait, or null if it runs or only sleeps. */
-  private @Nullable Object presentWait() {
-    if (!(client instanceof Thread thread)) {
-      return null;
-    }
-    Thread.State state = thread.getState();
-    return state == Thread.State.BLOCKED || state == Thread.State.WAITING
-        ? Objects.requireNonNullElse(LockSupport.getBlocker(thread), state)
-        : LockSupport.getBlocker(thread);
+  private boolean clientWaits() {
+    return client instanceof Thread it && it.getState() != Thread.State.RUNNABLE;
   }
 
   /** Negative if this turn has made no call. */

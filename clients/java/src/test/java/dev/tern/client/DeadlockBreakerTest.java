@@ -62,6 +62,31 @@ final class DeadlockBreakerTest {
   }
 
   @Test
+  void aLoopOfSleepsIsAWaitToo() {
+    try (ExecutorService loop = Executors.newSingleThreadExecutor()) {
+      DeadlockBreaker breaker = new DeadlockBreaker(loop, Duration.ofMillis(10));
+      var call = new CompletableFuture<Long>();
+      Callable<Long> polls =
+          () -> {
+            breaker.add(call);
+            while (!call.isDone()) {
+              Thread.sleep(50);
+            }
+            return call.join();
+          };
+
+      try {
+        assertThat(loop.submit(polls))
+            .failsWithin(Duration.ofSeconds(10))
+            .withThrowableThat()
+            .withRootCauseInstanceOf(InDoubt.class);
+      } finally {
+        call.complete(0L);
+      }
+    }
+  }
+
+  @Test
   void aWaitForCallsThatAnotherThreadMadeFailsThose() {
     try (ExecutorService loop = Executors.newSingleThreadExecutor()) {
       DeadlockBreaker breaker = new DeadlockBreaker(loop, Duration.ofMillis(10));
