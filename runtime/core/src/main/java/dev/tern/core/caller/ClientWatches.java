@@ -13,7 +13,6 @@ import dev.tern.core.cluster.Routes;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
 import dev.tern.core.watch.LargeValues;
-import dev.tern.core.watch.QueryResult;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -148,7 +147,10 @@ final class ClientWatches {
   private final class Shared implements UpkeepPacer.Asker {
     final long id = loop.random().nextLong();
     final WatchKey question;
+
+    /** Without its first listener's options, which might move the actor. */
     final Request query;
+
     final Set<Listener> audience = new LinkedHashSet<>();
     @Nullable Address host;
     private @Nullable Change latest;
@@ -162,18 +164,13 @@ final class ClientWatches {
     private long aliveAtMs = Long.MIN_VALUE;
     private long awaitedAtMs = Long.MIN_VALUE;
 
-    /** When the latest value was last known to be the actor's. */
-    private long currentAtMs;
+    private long latestAtMs;
 
-    /** Listeners who are not given the latest value until it proves to be current. */
-    private final Set<Listener> newcomers = new LinkedHashSet<>();
-
-    private boolean verifying;
     private boolean someAhead;
     private boolean checking;
 
     Shared(WatchKey question, Request query) {
-      this.query = query.withCaller("");
+      this.query = Request.of(query.method(), query.key(), query.arguments());
       this.question = question;
       byId.put(id, this);
       awaitAfterMs(0);
@@ -210,47 +207,16 @@ final class ClientWatches {
           Math.clamp(silentMs, 0, Integer.MAX_VALUE));
     }
 
+    /**
+     * A host is as silent in a partition as when nothing changes. So a newcomer is not given an old
+     * value, and the host is asked to send its own again.
+     */
     void welcome(Listener listener) {
-      if (latest == null || !audience.contains(listener)) {
-        return;
-      }
-      if (loop.millis() - currentAtMs > Await.RENEW_MS) {
-        newcomers.add(listener);
-        verifyLatest();
-      } else if (!offer(listener, latest)) {
+      if (latest != null
+          && audience.contains(listener)
+          && (loop.millis() - latestAtMs > Await.RENEW_MS || !offer(listener, latest))) {
         askForAnyNewer();
         await();
-      }
-    }
-
-    /** A host is as silent in a partition as when nothing changes. Only a query can tell. */
-    private void verifyLatest() {
-      if (!verifying && !newcomers.isEmpty()) {
-        verifying = true;
-        queries.accept(query, this::verified);
-      }
-    }
-
-    private void verified(Answer answer) {
-      if (latest != null
-          && QueryResult.of(answer) instanceof QueryResult now
-          && now.digest() == latest.mark().digest()) {
-        verifying = false;
-        if (now.version() == latest.mark().version()) {
-          // It may have grown staler.
-          latest = new Change(id, answer, latest.mark());
-        }
-        currentAtMs = loop.millis();
-        List<Listener> waited = List.copyOf(newcomers);
-        newcomers.clear();
-        waited.forEach(this::welcome);
-      } else {
-        loop.scheduleMs(
-            SLOW_RETRY_MS,
-            () -> {
-              verifying = false;
-              verifyLatest();
-            });
       }
     }
 
@@ -297,8 +263,7 @@ final class ClientWatches {
       valueBytes += growthBytes;
       large.note(this, bytes);
       latest = change;
-      currentAtMs = loop.millis();
-      newcomers.clear();
+      latestAtMs = loop.millis();
       seen = change.mark();
       for (Listener listener : List.copyOf(audience)) {
         if (audience.contains(listener) && !offer(listener, change)) {
@@ -398,7 +363,6 @@ final class ClientWatches {
     void remove(Listener listener) {
       if (audience.remove(listener)) {
         listeners--;
-        newcomers.remove(listener);
         showingLife -= listener.showsLife ? 1 : 0;
         callers.computeIfPresent(listener.caller, (_, count) -> count == 1 ? null : count - 1);
         if (audience.isEmpty()) {

@@ -7,9 +7,9 @@ import java.security.NoSuchAlgorithmException;
 import org.jspecify.annotations.Nullable;
 
 /** What one evaluation of a query gave, and a digest of all in it that a watcher should hear of. */
-public record QueryResult(Answer answer, long version, long digest) {
+record QueryResult(Answer answer, long version, long digest) {
   /** Null if the answer is a failure. */
-  public static @Nullable QueryResult of(Answer answer) {
+  static @Nullable QueryResult of(Answer answer) {
     return switch (answer) {
       case Answer.Confirmed it ->
           new QueryResult(it, it.version(), digest(it.result(), false, it.staleMs() > 0));

@@ -307,9 +307,8 @@ final class StandingQuery {
     Consumer<Change> tell = watcher.waiting;
     boolean undone = mark.undoes(watcher.seen);
     boolean news = mark.follows(watcher.seen) || mark.fallsShortOf(watcher.seen);
-    // A watcher that has nothing yet would take an old value, as from before a cut, for a new one.
-    boolean tooOld =
-        watcher.seen.equals(WatchCursor.START) && loop.millis() - publishedAtMs > Await.RENEW_MS;
+    // One that asks for any value would take an old one, as from before a cut, for a new one.
+    boolean tooOld = watcher.seen.digest() == 0 && loop.millis() - publishedAtMs > Await.RENEW_MS;
     if (tell != null && value != null && !tooOld && (undone || news)) {
       watcher.waiting = null;
       waiting--;

@@ -194,6 +194,17 @@ final class WatchTest {
   }
 
   @Test
+  void aNewListenerMakesNoCallAndSoMovesNothing() {
+    append(west, 1);
+    east.caller().watch(SingleProbeRef.Requests.look("s").withMoveHere(), _ -> {});
+    scenario.world.runForMs(40_000);
+
+    assertThat(logs(watchSingle(east))).containsExactly(List.of(1L));
+    scenario.partition();
+    append(west, 2);
+  }
+
+  @Test
   void aClosedWatchIsForgotten() {
     Watch watch = SingleProbeRef.of(west.caller(), "s").watching().look(_ -> {});
     scenario.world.runForMs(1000);
