@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
+import dev.tern.core.CallId;
 import dev.tern.core.Catalog;
 import dev.tern.core.shard.HostStats;
+import dev.tern.core.shard.TaskKeyStamp;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.economy.CoinJarRef;
 import dev.tern.testkit.economy.CoinJarType;
@@ -90,6 +92,32 @@ final class SurvivingTaskTest {
     restore(backup);
 
     assertThat(tags("bo")).isEmpty();
+    assertThat(drill.cluster.count(HostStats.Event.TASK_STUCK)).isOne();
+  }
+
+  /** It is called as a task calls it, which is in doubt now, and may have been undone. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oneThatAnotherTaskCalledIsListed(boolean underKey) {
+    BackupFolder backup = drill.backUp(folder);
+    drill.region("south").destroy();
+    CallId child = CallId.named("parent").asAwaited(CallId.dayAt(drill.client("east").dateMs()));
+    drill
+        .region("east")
+        .nodes()
+        .getFirst()
+        .callAsTask(
+            PAY_BO,
+            underKey ? CallId.named("once") : child,
+            underKey ? TaskKeyStamp.insteadOf(child).asFloor(false) : 0,
+            _ -> {});
+
+    restore(backup);
+
+    if (underKey) {
+      assertThat(drill.call("east", PAY_BO)).hasExactlyElementsOfTypes(Answer.InDoubt.class);
+    }
+    assertThat(List.of(tags("ana"), tags("bo"))).containsExactly(List.of(-1), List.of());
     assertThat(drill.cluster.count(HostStats.Event.TASK_STUCK)).isOne();
   }
 

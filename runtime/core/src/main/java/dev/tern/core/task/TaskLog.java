@@ -361,7 +361,8 @@ final class TaskLog {
             then.accept(length == 0 ? objectionToFirstRun() : null);
             return;
           }
-          boolean outlived = memory.outdatedIn(era()) && storage.hasSurvivedSince(memory.era());
+          boolean outlived =
+              memory.outdatedIn(era()) && storage.hasSurvivedSince(memory.era()) && !isNested();
           Answer found = outlived ? memory.answerTo(call) : answerFrom(memory);
           if (found instanceof Answer.Confirmed stored) {
             Input in = new Input(Objects.requireNonNull(stored.result()));
@@ -399,6 +400,12 @@ final class TaskLog {
             then.accept(found);
           }
         });
+  }
+
+  /** Such a task shares the doubt of the one that called it, whoever retries it under its key. */
+  private boolean isNested() {
+    return TaskKeyStamp.dayOfCallingTask(call).isPresent()
+        || (call.id().named() && marks.get(name) instanceof MarkedTask it && it.mark.floor() != 0);
   }
 
   /** Only a task that has not begun may be told that its key is another call's. */
