@@ -30,7 +30,10 @@ The TypeScript and C# clients do. Only a client that keeps its socket busy for 2
 - When a drained node exits, shards that are still on their way wait up to 750 ms for a lease that it no longer uses, and 300 ms for its answer about journals. Those were the two slow calls above.
 - With standbys, tasks with steps abroad run out of time ([P-17](P-17-standbys-make-a-task-run-out-of-time.md)).
 - In one of the nine stops of P-17's run with standbys, plain reads and updates failed too. Some calls to the node's region, made within 0.5 s of its turning unready, waited for 1.4 s or more.
-  That node led its region's store and two guest stores, and had yet to hand those over. The cores were 84 to 88% busy. The cause is not known, and no test shows it.
+  We suspected the stores that it led, but calls to most shards stayed quick. The logs point to its heir, which had been ready for 4 s and had yet to be given any shard back.
+  It opened 348 in one second, on cores under 72% pressure. In the next 1.6 s its two host loops lagged for 1.0 and 1.4 s in all, and those of the other heir, with 168, for 0.2 s and less.
+  So this looks like the first cause again, in a JVM that has been rehearsed but not compiled. `DrainPacer` spreads only the moves of a host with over 200 calls a second, though opening a shard costs an idle one as much.
+  Pacing by the number of shards is the thing to try, and was not tried. The stall was not reproduced, and no test shows it.
 - On cores that are starved, any call can still run out of time ([L9](L9-late-answers-at-a-restart-and-in-a-flood.md)). `UpgradeIT` failed twice in two runs, before this fix, on two cores that it shared with two spinning processes.
 
 **Test** `UpgradeIT`, unchanged, and `CallRehearsalTest`. For sockets, `ManySocketsTest#andItServesACallThatComesBeforeItHasSaidSo`, the case after it, and "a call waits for the next node…" in each client.
