@@ -20,12 +20,21 @@ The scenario was run once more each way, on eight cores of a busy machine. The t
 In virtual time, with no load and no fault, a task that was called from abroad and made three updates there took 353 to 994 ms without standbys, over twelve seeds.
 With them it took 917 ms or more, and was in doubt under five seeds.
 
+A trace of one seed shows six waits at a gate, two for each step, and each of about a round trip to the standby. The call and its answer pass none. Safety needs both kinds:
+
+- Without the wait before a step, a promotion of the task's region can lose the log that led to an update which stands. A later run may then be told other things, or never start.
+- Without the wait before its answer, a promotion of the other region can lose an update on which the task has gone on.
+
+With no deadline the twelve seeds take 916 to 2,072 ms, and two take over 2 s. So with these messages no deadline both serves the task and keeps the promise of an answer within 2 s.
+
 **Fix** None yet. These were weighed, and none was built.
 
 | option | why not |
 | --- | --- |
 | Let steps or their answers pass the gate | A promotion could then leave a task half lost. For answers, that is a planted bug which the seeds find. |
 | Give a task longer | A call is answered within 2 s. What is left of that is at most one more step. |
+| Let only the first step wait, and make later ones again after a promotion | That holds only for code that takes the same way each time, which the log is there to check. |
+| Hold a forwarded task's attempt for 1.45 s, in place of 1.1 s | A task that ends just after 1.1 s would save up to a round trip. But the retry would leave later, too late for a Java client's 1.7 s on a long link. |
 | Ship more often | Spans leave 40 ms apart, so it gains little beside a round trip, and [it costs CPU](../standby-shipping.md#what-it-costs). |
 | Turn standbys off by default | A destroyed region would again lose all since its last backup. |
 | Send a step while its cause is shipped, and have the standby tell the receiver | The waits would overlap, so this is the one to try. It is a new protocol. |

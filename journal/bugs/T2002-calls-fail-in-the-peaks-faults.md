@@ -1,6 +1,6 @@
 # T2002. Calls failed, and waited for up to 7 s, in the peak's faults
 
-**Partly fixed.** In [the run that showed it](../cost-of-format-7.md), up to 9 calls still fail in each fault, and some wait for 6 to 7 s. Those were not traced.
+**Partly fixed.** In [the run that showed it](../cost-of-format-7.md), up to 9 calls still fail in each fault, and some wait for 6 s. [Most are moves and tasks abroad](#the-rest-traced), which fail between the faults too.
 A region that writes faster than its links can ship still holds up its own verdicts, letters, moves and tasks abroad, for up to 30 s.
 
 **Found by** [Timing the fixes](../cost-of-format-7.md) against `77c1a9ed`.
@@ -35,3 +35,29 @@ Shipping less than the whole log would make that rarer, and was not tried.
 **Test** `SlowShippingTest`, whose four cases failed before.
 
 **Test of what is left** `SlowShippingTest#norDoesAVerdictFromAbroad` is marked as expected to fail.
+
+## The rest, traced
+
+In the steady seconds of that run, 2 to 5% of the tasks that end a match fail, and about 1% of the logins. Those can reach or move a player abroad, so they rest on a commit that lies behind the whole backlog.
+In virtual time, with holders 4 to 8 s behind, three more waits showed that safety does not need. The third was first seen in the run, as verdicts that took 47 s.
+
+| showed | cause | fix |
+| --- | --- | --- |
+| Local calls failed for a sixth of the actors that another region had asked for. | The gate counts as stalled only 1.4 s after each advance. In between, the owner gave actors up, and the gate dropped their handovers. | It also keeps them while an output has waited for over 3 s. |
+| After a failover, moves into the region failed or took 6 s. Calls from abroad for actors that had left it failed too. | A pull and a redirect bore the new epoch, and so waited for its fence to be shipped. | While the gate is late they leave with no mark, as a client's call does. |
+| Effects abroad waited for longer than the promised 30 s. | Only the host of shard 0 counted them, and each new one began afresh. | Any host whose own gate has been far behind for 30 s may have the holders excused. |
+
+These took turns on 32 AMD EPYC cores, with [the same command](../cost-of-format-7.md). The second row has two sets of three runs. No run broke a rule of safety.
+
+| fixes | calls failed in the whole run | longest wait in a fault, s | latest verdict, s |
+| --- | --- | --- | --- |
+| none of the three | 51, 35, 47 | 5.9, 6.6, 7.2 | 47, 30, 45 |
+| the first two | 56, 36, 47; 46, 57, 49 | 4.7, 5.6, 6.0; 3.6, 2.6, 3.9 | 46, 28, 44; 44, 46, 47 |
+| all | 27, 57, 63 | 6.0, 5.7, 6.1 | 17, 21, 30 |
+
+So verdicts come sooner, and no fewer calls fail. In the last two runs, 22 and 19 were refused because their region could not be reached, where the other runs had at most one.
+The likeliest cause is the burst on a full link as the gate opens, which used to come after the run's end. A smaller run without these fixes had seven such refusals, and also gave up two standbys. That was not traced further.
+
+**Cost** While a region's gate holds for over 3 s, every call that asks to move an actor out of it is refused. Before, a few of those moves ended late. A region that restarts a node gives up slow holders as soon as one that does not.
+
+**Tests** `LongLagTest`, and the three cases of `SlowShippingTest` about moves. Each failed before, the first for the host of shard 0.
