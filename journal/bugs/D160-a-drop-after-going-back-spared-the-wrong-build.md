@@ -17,3 +17,6 @@
 **Attacked** On real processes, the drop of the first case waited, and `/readyz` said why. `tern check` did not yet foresee that wait, and `tern upgrade` stopped the only node and failed after three minutes. In another run, a new build of the mover after going back let the drop through, and going back across it and forward again lost nothing. That attack was on the first fix.
 
 **Attacked, by reading** No hole was found in the second fix. An older build does not serve while the topology says that its region runs the last one, and the directory orders that correction and the drop. If the drop comes first, the older build is judged against it before it is let in.
+
+**Test of what is left** It did not reproduce in the simulator. `LongAbsentBuildTest#aCheckForeseesThatWaitHoweverBrieflyTheLastBuildRan` goes back after 0 to 2 s, and passes:
+once the node is ready, the directory's topology forbids the drop. So the inference above is not borne out. That case does not cover how `tern check` fetches the topology, which takes real processes.

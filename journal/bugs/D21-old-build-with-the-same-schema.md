@@ -22,3 +22,5 @@ A new cluster that had already run every build of the backup, in another order, 
 The backup's order now holds. `SchemaHistoryTest.theBackupsOrderOfBuildsHolds…` failed before that.
 
 **Found by** A developer, while mending a neighbouring bug.
+
+**Test of what is left** `LongAbsentBuildTest#aCutOffRegionServesWithAReleaseThatChangesOnlyCode` is marked as expected to fail. Its nodes wait for the directory, and refuse calls.

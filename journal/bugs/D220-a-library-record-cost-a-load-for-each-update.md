@@ -14,3 +14,5 @@ A load made the same list again, so the next update loaded again.
 
 **Left** The cost stays for a constructor that copies through a helper or into a library's own collection, or that has a `try` or a `switch` and no source.
 It stays too for a library's class with a `final` `HashMap`, whose order only a load makes the same everywhere. A library that stops copying is not noticed until the actors are compiled again.
+
+**Test of what is left** `CollectionCheckTest#withARecordThatCopiesThroughAHelper` is marked as expected to fail. The actor is loaded anew after its update.

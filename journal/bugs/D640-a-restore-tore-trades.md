@@ -29,3 +29,6 @@ Nothing can give back a part of which no record is left, and a survivor cannot k
 **Test** `RestoredTradesTest#aRegionThatIsLostAmidTradesAndMovesLeavesNoneTorn`, and the five cases after it. `FullTradeRecordsTest` has the refusals.
 
 **Test of what is left** `HalfRestoredTest#aTradeThatIsOverAWeekOldIsWhole` is marked as expected to fail. Its restore takes `--accept-data-loss`.
+
+**Checked** By a second reading of the changes to `RestoredTradesTest`, which run in virtual time. The case of a coordinator that lacks too many trades keeps its assertions, and adds the refusal.
+`FullTradeRecordsTest` replaces the case of a full ring, and tries both sides of its limit. It had lost the check that a restore which goes ahead names the actor. `#oneThatAcceptsTheLossStillNamesTheActor` puts that back.

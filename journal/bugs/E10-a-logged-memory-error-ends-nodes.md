@@ -14,3 +14,5 @@ two nodes of three.
 **Attacked** By reading. Nothing was found.
 
 **Found by** The reviewers of `675720e5`.
+
+**Test of what is left** `FullHeapTest#norDoesOneThatEndsAThreadOfItsOwn` is marked as expected to fail. A thread asks for too long a string, and the process ends.

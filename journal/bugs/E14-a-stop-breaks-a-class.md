@@ -14,3 +14,5 @@ It is stopped only if it fills the heap, or takes 25 times the run limit, which 
 **Attacked** By reading: an initializer that throws, or begins after a stop. Nothing was found.
 
 **Found by** The reviewers of `675720e5`.
+
+**Test of what is left** `WatchdogTest#andIsOverBeforeItsShardsMove` is marked as expected to fail. With a run limit of 100 ms, an endless initializer holds its thread for 2.6 s of the watchdog's ticks.

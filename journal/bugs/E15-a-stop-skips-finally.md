@@ -14,3 +14,5 @@ waited for the pool, and was rejected.
 **Attacked** By reading, and with recursion: its check in handlers had a part in [E50](E50-a-check-in-a-handler-overflows-for-ever.md).
 
 **Found by** The reviewers of `675720e5`.
+
+**Test of what is left** `WatchdogTest#soDoesOneThatIsStoppedForMemory` is marked as expected to fail. The pool stays empty.

@@ -14,4 +14,4 @@
 
 **Cost** The task's other updates wait for that answer, and so for the directory. A task that logged such an update under an older format stays half done.
 
-**Test of what is left** It did not reproduce. `OldTaskTest#oneThatLoggedAnUpdateForARegionThatNeverJoinedRefunds` puts such a log in the store, and passes: the retry refunds. That log has the present format, and an older one was not tried.
+**Test of what is left** It did not reproduce. `OldTaskTest#oneThatLoggedAnUpdateForARegionThatNeverJoinedRefunds` puts such a log in the store, and passes: the retry refunds. So does `#soDoesOneThatLoggedItUnderAnOlderFormat`, which rewrites the log in two older formats. No log that an older release itself wrote was tried.

@@ -14,3 +14,5 @@ The fix of [E21](E21-runs-that-the-watchdog-misses.md) brought it, and no releas
 **Attacked** By reading only, which found nothing.
 
 **Found by** A reviewer who was trying to break the fix of [E21](E21-runs-that-the-watchdog-misses.md).
+
+**Test of what is left** `WatchdogTest#aWaitForOneThatTheApplicationsOwnThreadBeganIsStoppedToo` is marked as expected to fail. The run still waits after 50 times its limit, by the watchdog's ticks.

@@ -15,3 +15,5 @@ The first case, rerun: 32,965 of his 400,000 calls are confirmed, and the median
 [L31](L31-a-tentative-update-stops-its-clients-tasks.md) came of this fix: while a client has a tentative update open on a multi-instance actor, its tasks there keep that low floor. A `service` whose tasks update one single-instance actor 32,768 times in one partition then had further such updates refused.
 
 **Found by** The reviewers of `675720e5`.
+
+**Test of what is left** `EndlessGrowthTest#norByUsingManyClients` is marked as expected to fail. One player's 128 clients, with 500 rejected calls each, grow a header to 1.9 MB. The case does not apply the limit on a player's rate, under which that takes 18 minutes. No document states its bound of 64 KiB.

@@ -10,4 +10,4 @@
 
 **Left to try** TLS from end to end through relays (not built).
 
-**Test** None.
+**Test** None, for no promise is broken. [Nodes are trusted](../../docs/promises.md#the-fault-model), and an unsecured cluster has no credential by which a test could tell a node from an impostor. What a relay can read stays until there is a second layer of TLS for a case to use.

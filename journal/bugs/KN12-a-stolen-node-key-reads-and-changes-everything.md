@@ -10,4 +10,4 @@
 
 **Left to try** None named.
 
-**Test** None.
+**Test** None. A stolen key or token is the same bytes as the true one, so a case would have to revoke it first, and there is no command or setting for that. Nor is there a key with which to encrypt a disk. [The threat model](../../docs/security.md#threat-model) promises none of this.

@@ -10,4 +10,4 @@
 
 **Left to try** None named.
 
-**Test** None.
+**Test** None. There is no quota on what a subject stores, so a case has no bound to assert: any amount that it wrote could be within one. [G6](G6-unraised-floor.md) has a case for one player's share of an actor's header.

@@ -10,4 +10,4 @@
 
 **Left to try** None known.
 
-**Test** None.
+**Test** `CostlyJournalTest#aSuccessorTakesUpdatesBeforeItHasRunItsJournal` is marked as expected to fail, and shows the refusal. The wait for the first verdict is a speed of real machines, and has no case.

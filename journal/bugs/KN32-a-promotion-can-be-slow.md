@@ -12,3 +12,5 @@
 but several pages could be under way at once.
 
 **Test** `SitesTest#aNewRegionThatChoseAFarStandbyTakesANearerOne`.
+
+**Test of what is left** None. It takes a standby that is a gigabyte behind, and the simulator would hold that in memory several times, which is too much for a quick case. A smaller backlog on a narrow link would show only the time that no design can save.

@@ -8,4 +8,4 @@
 
 **Left to try** Compare the direct round trip with that of a relay.
 
-**Test** `RefusingLinkTest` shows the part that is fixed. The rest has none.
+**Test** `RefusingLinkTest` shows the part that is fixed. The rest has none. Detours are the real transport's, and the simulator has no relays. In real time, busy cores can make a slow link look silent, so a case would pass now and then.

@@ -17,6 +17,7 @@ With real processes, all 150,138 updates were now confirmed within 10 s and no o
 **Cost** After a failover the actor's tentative view and updates are refused for as long as its journal takes to run. No design can skip that work.
 
 **Attacked** By reading, and with successors that cannot load the prefix or run the journal, which found [M32](M32-view-skips-what-its-host-cannot-run.md).
-By reading, the calls that waited for a load still run in one turn if the view is whole at once. It would take a slow store and a nearly saturated actor to show that, and no case was written.
+By reading, the calls that waited for a load still run in one turn if the view is whole at once. That did not reproduce.
+In `CostlyJournalTest#updatesThatWaitedForACopyToLoadRunInSlices`, 400 updates of 1 ms wait for the load of a cut-off copy, and the loop is held for 32 ms at most. With 160 of 5 ms it was 94 ms. Why it passes was not traced.
 
 **Found by** The reviewers of `675720e5`.

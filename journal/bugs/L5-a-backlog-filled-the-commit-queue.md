@@ -13,3 +13,5 @@
 **Attacked** By reading only. The window always opens again, and brings the next slice.
 
 **Found by** The reviewers of `675720e5`.
+
+**Test of what is left** `LongBacklogTest#andWhileTheSameUpdatesDrainAtManyActors` is marked as expected to fail. With the first case's updates spread over 20 actors, 212 of the players' 300 updates fail after the healing.

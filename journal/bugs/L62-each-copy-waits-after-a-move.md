@@ -22,3 +22,5 @@ An answer leaves out the sequencers with which the asking region is in step. Bef
 build lacks the type, a push that comes while the shard opens is kept for it, and a restore puts every older copy in doubt. An answer from a host that its own region has replaced, and has yet to learn so, was not tried.
 
 **Found by** A developer, in runs of the lobby workload.
+
+**Test of what is left** `StoreAwayTest#norBecauseARegionHasYetToAnswerItsShard` is marked as expected to fail. The read takes 168 ms, though the region that is cut off never had the actor.

@@ -13,7 +13,9 @@ Several acknowledgements could still meet in one commit, so one that finds the b
 
 **Cost** A backlog of many small batches drains in more, smaller pushes. Pages that an earlier build has stored keep their old weights, so a shard that is failing in this way already is not healed.
 
-**Left** By reading, the deletions at the end of a handover do not look whether the batch is full. It would take three backlogs of 24 MiB whose handovers end in one commit of one shard.
-No case shows that, or the pages of an earlier build.
+**Left** The deletions at the end of a handover do not look whether the batch is full. It takes backlogs of over 58 MiB in all, whose handovers end in one commit of one shard.
+In the simulator the batch then overflowed while it was being sealed, where nothing catches that. By reading, a real node logs the error, and that loop seals no more commits for that store group. No case shows the pages of an earlier build.
 
 **Found by** The reviewers of `675720e5`.
+
+**Test of what is left** `LostRegionsVerdictsTest#norDoTheirHandovers` is marked as expected to fail. A region leaves with 40 backlogs of 2 MB, and its node is paused for 1.5 s while its heir takes them. Without the pause it passes.

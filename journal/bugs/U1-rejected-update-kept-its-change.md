@@ -16,3 +16,5 @@ That is microseconds for a lobby and milliseconds for a megabyte. Generated code
 With 40,000 it decided 280 calls a second where it had decided 32,000, and refused the rest. At a shared actor that breaks promise 2: [D22](D22-rejections-of-a-large-actor-are-late.md). See also [D20](D20-one-string-slowed-a-whole-view.md).
 
 **Found by** The reviewers of `675720e5`.
+
+**Test of what is left** `StoppedRunTest#undoingAnUpdateDoesNotDecodeAllOfALargeState` is marked as expected to fail. 100 rejections decode a state of 1 MiB 100 times.

@@ -14,3 +14,5 @@ and confirmed earnings into `gold`. Five of eight were lost.
 **Attacked** By reading: a host that is held back while it has shards ignores assignments until it is let in again, but the store fences it. Nothing was found.
 
 **Found by** A reviewer who was trying to break the fix of [U4](U4-old-disk-and-old-jar.md).
+
+**Test of what is left** `LongAbsentBuildTest#andWithTheOneBeforeIfNothingIsDropped` is marked as expected to fail. The cut-off region goes back, and refuses calls.

@@ -25,6 +25,9 @@
 | WC11 | `ManyVerdictsTest` no longer saw a dead client's verdicts expire. | It sees them gone after their week. |
 | WC11 | `SocketThrottleTest` asked for a pause only after 512 KiB of answers, where the limit is 256. | It tries both sides of the limit. |
 
+A second reading found each of the last four rows at least as strict as what it replaced. Only `ManySocketsTest` runs in real time, and its open call no longer ends of itself.
+A stall there can skip one case. To fail one, it must last until a socket's first heartbeat, which takes 20 s or more, as it did before.
+
 **Read again, and kept**
 
 | id | the change | why it stands |

@@ -31,12 +31,7 @@ final class FullTradeRecordsTest {
   void aRestoreIsRefusedUntilItHasABackupFromAfterTheDroppedRecords() {
     Merchants east = open();
     Drill drill = east.drill();
-    east.in("south").create("buyer");
-    BackupFolder early = drill.backUp(folder.resolve("early"));
-    east.confirm(Merchants.deal(1, 30, "buyer", "seller"));
-    drill.world.runForMs(5000);
-    overwriteSellersFirstRecord(drill);
-    drill.world.runForMs(15_000);
+    BackupFolder early = backUpAndDropARecord(east);
     BackupFolder late = drill.backUp(folder.resolve("late"));
     east.lose("south");
 
@@ -47,6 +42,19 @@ final class FullTradeRecordsTest {
 
     assertThat(east.deals("buyer")).containsExactly(1L);
     assertThat(drill.restoreProgress).noneMatch(it -> it.contains("has records of only"));
+  }
+
+  @Test
+  void oneThatAcceptsTheLossStillNamesTheActor() {
+    Merchants east = open();
+    Drill drill = east.drill();
+    BackupFolder early = backUpAndDropARecord(east);
+    east.lose("south");
+    drill.acceptsLoss = true;
+
+    drill.restore("east", early);
+
+    assertThat(drill.restoreProgress).anyMatch(it -> it.startsWith("'seller' has records of only"));
   }
 
   @Test
@@ -87,6 +95,17 @@ final class FullTradeRecordsTest {
         .forEach(it -> gaps.add(SELLER, it, new TradeRecord(it, List.of(), it * MINUTE_MS)));
 
     assertThat(gaps.since(Instant.ofEpochMilli(backupMinute * MINUTE_MS))).hasSize(named ? 1 : 0);
+  }
+
+  private BackupFolder backUpAndDropARecord(Merchants east) {
+    Drill drill = east.drill();
+    east.in("south").create("buyer");
+    BackupFolder early = drill.backUp(folder.resolve("early"));
+    east.confirm(Merchants.deal(1, 30, "buyer", "seller"));
+    drill.world.runForMs(5000);
+    overwriteSellersFirstRecord(drill);
+    drill.world.runForMs(15_000);
+    return early;
   }
 
   private static Merchants open() {

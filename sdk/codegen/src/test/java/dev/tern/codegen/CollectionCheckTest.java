@@ -8,8 +8,10 @@ import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.api.spi.codec.Codec;
 import dev.tern.api.spi.codec.Names;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which actors must be loaded anew before their next call, and which are not even walked. */
 class CollectionCheckTest {
@@ -107,6 +109,21 @@ class CollectionCheckTest {
 
     assertThat(verdictOf(Compilation.of(record + actor).load().type())).isEqualTo(verdict);
     assertThat(verdictOf(Compilation.of(record).then(actor).load().type())).isEqualTo(verdict);
+  }
+
+  @Test
+  @ExpectedToFail("D220")
+  void withARecordThatCopiesThroughAHelper() {
+    var hero =
+        Compilation.ofHero(
+            """
+            record Tags(List<Long> all) { Tags { all = frozen(all); } }
+            static List<Long> frozen(List<Long> all) { return List.copyOf(all); }
+            final List<Tags> a = new ArrayList<>();
+            @Update void act() { a.add(new Tags(List.of(1L))); }
+            """);
+
+    assertThat(verdictOf(hero.load().type())).isNotEqualTo(Verdict.RELOADED);
   }
 
   @SuppressWarnings("unchecked")

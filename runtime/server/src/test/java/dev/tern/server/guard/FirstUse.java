@@ -7,6 +7,7 @@ public enum FirstUse implements Runnable {
   OF_A_SLOW_CLASS,
   OF_A_SLOW_CLASS_BY_NAME,
   OF_AN_ENDLESS_CLASS,
+  OF_AN_ENDLESS_CLASS_BY_NAME,
   AFTER_A_STOP;
 
   private static final class Slow {
@@ -23,6 +24,7 @@ public enum FirstUse implements Runnable {
       case OF_A_SLOW_CLASS -> require(Slow.READY);
       case OF_A_SLOW_CLASS_BY_NAME -> initialize(Slow.class.getName());
       case OF_AN_ENDLESS_CLASS -> require(Endless.READY);
+      case OF_AN_ENDLESS_CLASS_BY_NAME -> initialize(Endless.class.getName());
       case AFTER_A_STOP -> {
         try {
           Thread.sleep(Long.MAX_VALUE);

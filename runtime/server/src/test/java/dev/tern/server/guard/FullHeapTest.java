@@ -53,6 +53,12 @@ class FullHeapTest {
   }
 
   @Test
+  @ExpectedToFail("E10")
+  void norDoesOneThatEndsAThreadOfItsOwn() throws IOException {
+    assertThat(outputOf(DyingThread.class, "-Xmx128m")).contains("went on");
+  }
+
+  @Test
   void aStaticFieldThatFillsTheHeapIsNamed() throws IOException {
     assertThat(outputOf(StaticLeak.class, "-Xmx128m"))
         .contains("The static field dev.tern.server.guard.Habit$Cache.ENTRIES holds about");
@@ -180,6 +186,16 @@ class FullHeapTest {
           60_000,
           0);
       WatchdogTest.woven(WatchdogTest.newLoader(), Habit.LOG_A_MEMORY_ERROR).run();
+      System.out.println("went on");
+    }
+  }
+
+  /** Its error takes no memory. */
+  static final class DyingThread {
+    static void main() throws Exception {
+      OutOfMemoryExit.install();
+      Runnable work = WatchdogTest.woven(WatchdogTest.newLoader(), Habit.ASK_FOR_TOO_LONG_A_STRING);
+      Thread.ofPlatform().start(work).join();
       System.out.println("went on");
     }
   }

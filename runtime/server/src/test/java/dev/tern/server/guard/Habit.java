@@ -9,6 +9,7 @@ import org.slf4j.LoggerFactory;
 /** What applications do. Public, since tests load it again with checks woven in. */
 public enum Habit implements Runnable {
   LOG_A_MEMORY_ERROR,
+  ASK_FOR_TOO_LONG_A_STRING,
   CACHE_A_MEBIBYTE,
   LOOP_IN_POOL,
   SLEEP_IN_POOL,
@@ -21,6 +22,7 @@ public enum Habit implements Runnable {
     switch (this) {
       case LOG_A_MEMORY_ERROR ->
           LoggerFactory.getLogger("game").warn("failed", new OutOfMemoryError("too long a string"));
+      case ASK_FOR_TOO_LONG_A_STRING -> System.out.println("ab".repeat(Integer.MAX_VALUE));
       case CACHE_A_MEBIBYTE -> Cache.ENTRIES.add(new Cache(new byte[1 << 20]));
       case LOOP_IN_POOL -> Pool.lendTo(Runaway.LOOP);
       case SLEEP_IN_POOL -> Pool.lendTo(Runaway.SLEEP);
@@ -28,6 +30,10 @@ public enum Habit implements Runnable {
       case LOCK_IN_POOL -> Pool.lendTo(Runaway.LOCK);
       case NEED_THE_POOL -> Pool.lendTo(() -> {});
     }
+  }
+
+  public static Runnable inPool(Runnable borrower) {
+    return () -> Pool.lendTo(borrower);
   }
 
   @SuppressWarnings("ArrayRecordComponent")

@@ -1,21 +1,28 @@
 package dev.tern.server.guard;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import dev.tern.api.spi.RunStopped;
 import dev.tern.api.spi.RunStopped.Kind;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.lang.reflect.Method;
 import java.net.URL;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class WatchdogTest {
@@ -106,6 +113,18 @@ class WatchdogTest {
   }
 
   @Test
+  @ExpectedToFail("E15")
+  void soDoesOneThatIsStoppedForMemory() throws Exception {
+    try (var loader = newLoader()) {
+      Runnable greedy = () -> requireNonNull(ActorThread.current()).stopForMemory();
+      Method inPool = loader.loadClass(Habit.class.getName()).getMethod("inPool", Runnable.class);
+      TickedRun.start(400, (Runnable) inPool.invoke(null, greedy)).join();
+
+      assertThatNoException().isThrownBy(woven(loader, Habit.NEED_THE_POOL)::run);
+    }
+  }
+
+  @Test
   void aSlowInitializerCostsItsRunNothing() throws IOException, ReflectiveOperationException {
     try (var loader = newLoader()) {
       run(woven(loader, FirstUse.OF_A_SLOW_CLASS));
@@ -146,6 +165,50 @@ class WatchdogTest {
     }
   }
 
+  /** Even with a quarter of the default limit. */
+  @Test
+  @ExpectedToFail("E14")
+  void andIsOverBeforeItsShardsMove() throws IOException, ReflectiveOperationException {
+    try (var loader = newLoader()) {
+      TickedRun run = TickedRun.start(100, woven(loader, FirstUse.OF_AN_ENDLESS_CLASS));
+
+      assertThat(run.tickUntil(run::isOver)).isLessThanOrEqualTo(600L);
+    }
+  }
+
+  /** The test gives the ticks, for twice as long as a run's own initializer may take. */
+  @Test
+  @ExpectedToFail("E51")
+  void aWaitForOneThatTheApplicationsOwnThreadBeganIsStoppedToo() throws Exception {
+    try (var loader = newLoader()) {
+      Runnable use = woven(loader, FirstUse.OF_AN_ENDLESS_CLASS_BY_NAME);
+      Thread other = Thread.ofPlatform().start(new FutureTask<>(use, 0));
+      awaitFrame(other, "nap");
+      CompletableFuture<ActorThread> watched = new CompletableFuture<>();
+      CompletableFuture<Watchdog> watchdog = new CompletableFuture<>();
+      Runnable ticked =
+          () -> {
+            run(
+                new ActorCode("a test", null, 60_000),
+                () -> watched.complete(ActorThread.current()));
+            watchdog.complete(Watchdog.takeOver(watched.join()));
+            run(use);
+          };
+      Thread loop = Thread.ofPlatform().start(new FutureTask<>(ticked, 0));
+      var _ = watchdog.join();
+      awaitFrame(loop, "forName0");
+
+      for (long ms = 5; ms <= 2500; ms += 5) {
+        watchdog.join().tick(ms * 1_000_000);
+      }
+      RunStopped stop = watched.join().stop();
+      other.interrupt();
+      loop.join();
+
+      assertThat(stop).isNotNull();
+    }
+  }
+
   @Test
   void shortRunsAreNotAddedUp() {
     for (int i = 0; i < 300; i++) {
@@ -174,6 +237,13 @@ class WatchdogTest {
   static Runnable woven(WeavingLoader loader, Enum<?> code) throws ReflectiveOperationException {
     return (Runnable)
         loader.loadClass(code.getDeclaringClass().getName()).getField(code.name()).get(null);
+  }
+
+  private static void awaitFrame(Thread thread, String method) throws InterruptedException {
+    while (Arrays.stream(thread.getStackTrace())
+        .noneMatch(it -> it.getMethodName().equals(method))) {
+      Thread.sleep(1);
+    }
   }
 
   private static void assertStopped(Runnable code) {

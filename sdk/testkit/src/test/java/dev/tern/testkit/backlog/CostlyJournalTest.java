@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
+import dev.tern.core.shard.HostStats;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A copy's journal of updates that take 5 ms each must not hold up the loop that it is on. */
 final class CostlyJournalTest {
@@ -83,6 +85,52 @@ final class CostlyJournalTest {
     assertThat(vaults.longestBystanderWaitMs(15_000)).isLessThan(SHORT_WAIT_MS);
     assertThat(vaults.entries(View.TENTATIVE)).isEqualTo(2001);
     assertThat(vaults.ask(VaultRef.Requests.enter(KEY))).isInstanceOf(Answer.Tentative.class);
+  }
+
+  /** Promise 5. */
+  @Test
+  @ExpectedToFail("KN27")
+  void aSuccessorTakesUpdatesBeforeItHasRunItsJournal() {
+    vaults.partition();
+    audit(2000);
+    vaults.restartAway();
+    vaults.slowDownAway();
+    vaults.world.runForMs(6000);
+
+    assertThat(vaults.ask(VaultRef.Requests.enter(KEY))).isInstanceOf(Answer.Tentative.class);
+  }
+
+  /** The copy has a journal, so nothing stands in for it while it loads. */
+  @Test
+  void updatesThatWaitedForACopyToLoadRunInSlices() {
+    vaults.partition();
+    audit(1);
+    long loads = vaults.cluster.count(HostStats.Event.ACTOR_LOADED);
+    vaults.restartAway();
+    assertThat(
+            vaults.world.runUntil(
+                () -> vaults.cluster.count(HostStats.Event.ACTOR_LOADED) > loads, 20_000))
+        .isTrue();
+    vaults.away.region().store().process().pause(900);
+    vaults.slowDownAway();
+    List<Answer> last = List.of();
+    for (int i = 0; i < 400; i++) {
+      last = vaults.submit(vaults.away, VaultRef.Requests.tally(KEY));
+      vaults.world.runForMs(2);
+    }
+    assertThat(last).isEmpty();
+
+    long longestMs = 0;
+    for (long endMs = vaults.world.millis() + 3000; vaults.world.millis() < endMs; ) {
+      long beganMs = vaults.world.millis();
+      boolean[] ran = {false};
+      Effort.LOOPS.getLast().scheduleMs(1, () -> ran[0] = true);
+      vaults.world.runUntil(() -> ran[0], 3000);
+      longestMs = Math.max(longestMs, vaults.world.millis() - beganMs);
+    }
+
+    assertThat(last).singleElement().isInstanceOf(Answer.Tentative.class);
+    assertThat(longestMs).as("ms for which the loop was held").isLessThan(SHORT_WAIT_MS);
   }
 
   private void readAfter(Answer answer) {

@@ -28,6 +28,13 @@ public class Vault {
     entries++;
   }
 
+  /** Takes 1 ms there, which is too short to be counted as a slow call. */
+  @Update
+  public void tally() {
+    Effort.spendMs(1);
+    entries++;
+  }
+
   @Update
   public void stumble() {
     entries++;

@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.core.ActorId;
 import dev.tern.core.directory.Topology;
+import dev.tern.core.link.ShardEnvelope;
+import dev.tern.core.link.ShardMessage;
 import dev.tern.core.shard.HostStats;
 import dev.tern.core.shard.HostThresholds;
 import dev.tern.core.shard.StoreKeys;
+import dev.tern.testkit.cluster.RegionShape;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.cluster.SimRegion;
 import dev.tern.testkit.world.SimLinks;
@@ -14,6 +17,7 @@ import dev.tern.testkit.world.World;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Verdicts that a lost region never took are deleted, which may be more than one commit holds. */
 final class LostRegionsVerdictsTest {
@@ -26,6 +30,44 @@ final class LostRegionsVerdictsTest {
 
   @Test
   void manyBacklogsOfOneShardDoNotOverflowItsCommit() {
+    leaveVerdictsUntaken();
+
+    Topology.Region lost = ticker.near.entry().orElseThrow().with(Topology.Standing.LOST, 0);
+    ticker.near.destroy();
+    ticker.cluster.directory().install(ticker.cluster.directory().topology().with(lost));
+    world.runForMs(30_000);
+
+    assertThat(ticker.cluster.count(HostStats.Event.SHARD_CRASHED)).isZero();
+    assertThat(keyBytes()).isLessThan(1 << 20);
+  }
+
+  /** The leaver is paused, so it hears all at once that its heir has them. */
+  @Test
+  @ExpectedToFail("M3")
+  void norDoTheirHandovers() {
+    ticker.cluster.start(new RegionShape("heir", 1, 1, 1, 1 << 30));
+    leaveVerdictsUntaken();
+    far.store().slowDown(400);
+    boolean[] taken = {false};
+    ticker
+        .cluster
+        .internet()
+        .onSend(
+            (_, message) ->
+                taken[0] |=
+                    message instanceof ShardEnvelope it && it.body() instanceof ShardMessage.Taken);
+    SimNode leaver = far.nodes().getFirst();
+
+    leaver.requestLeave("heir");
+    assertThat(world.runUntil(() -> taken[0], 10_000)).isTrue();
+    leaver.process().pause(1500);
+    world.runForMs(15_000);
+
+    assertThat(ticker.cluster.count(HostStats.Event.SHARD_CRASHED)).isZero();
+    assertThat(keyBytes()).isLessThan(1 << 20);
+  }
+
+  private void leaveVerdictsUntaken() {
     // Each verdict has a page of its own, as it does if its update comes alone.
     ticker.cluster.useThresholds(new HostThresholds(4 << 20, 16, 60 << 10, 1 << 30, 128 << 10));
     ticker.cluster.nodes().forEach(SimNode::crash);
@@ -52,14 +94,6 @@ final class LostRegionsVerdictsTest {
     ticker.cutOff(ticker.near.store().process());
     world.runForMs(30_000);
     assertThat(keyBytes()).as("bytes of keys to delete").isGreaterThan(64 << 20);
-
-    Topology.Region lost = ticker.near.entry().orElseThrow().with(Topology.Standing.LOST, 0);
-    ticker.near.destroy();
-    ticker.cluster.directory().install(ticker.cluster.directory().topology().with(lost));
-    world.runForMs(30_000);
-
-    assertThat(ticker.cluster.count(HostStats.Event.SHARD_CRASHED)).isZero();
-    assertThat(keyBytes()).isLessThan(1 << 20);
   }
 
   private long keyBytes() {

@@ -17,6 +17,7 @@ import dev.tern.testkit.world.World;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Promises 3 and 5 in a region whose own store is away. Its links to the others are healthy. */
 final class StoreAwayTest {
@@ -84,6 +85,10 @@ final class StoreAwayTest {
 
   @Test
   void aSuccessorServesACopyThatMissedNothingWithoutAskingItsSequencer() {
+    assertASuccessorAnswersAtOnce();
+  }
+
+  private void assertASuccessorAnswersAtOnce() {
     owner().crash();
     world.runForMs(5000);
     long beganMs = world.millis();
@@ -116,6 +121,17 @@ final class StoreAwayTest {
     assertThat(TickerCluster.valueOf(firstAnswerTo(TickerRef.Requests.headline(KEY))))
         .isEqualTo(30);
     assertThat(world.millis() - beganMs).isLessThan(20);
+  }
+
+  /** The third region has never had this actor, and is cut off from the copy's region. */
+  @Test
+  @ExpectedToFail("L62")
+  void norBecauseARegionHasYetToAnswerItsShard() {
+    ticker.cluster.start(new RegionShape("third", 1, 1, 1, 1 << 30));
+    world.runForMs(10_000);
+    ticker.cut((from, to) -> from.region().equals("third") != to.region().equals("third"));
+
+    assertASuccessorAnswersAtOnce();
   }
 
   /** The store is well here. A copy that has been cut off says so only until the link is back. */

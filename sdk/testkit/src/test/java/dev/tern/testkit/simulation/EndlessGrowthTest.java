@@ -16,7 +16,9 @@ import dev.tern.core.caller.CallerSettings;
 import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.state.StoredState;
 import dev.tern.testkit.backlog.ForgeType;
+import dev.tern.testkit.cluster.RegionShape;
 import dev.tern.testkit.cluster.SimClient;
+import dev.tern.testkit.cluster.SimRegion;
 import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.probe.SingleProbeRef;
 import dev.tern.testkit.probe.SingleProbeType;
@@ -31,6 +33,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a host keeps for single-instance calls must have a bound. */
 final class EndlessGrowthTest {
@@ -50,11 +53,7 @@ final class EndlessGrowthTest {
         }
         scenario.world.runForMs(2000);
       }
-      byte[] key = StoreKeys.image(StoreKeys.Role.HOME, ACTOR);
-      headerBytes[round] =
-          StoredState.load(scenario.west.store().peek(ACTOR.shard(), key).orElseThrow())
-              .header()
-              .length;
+      headerBytes[round] = headerBytes(scenario.west);
     }
 
     assertThat(headerBytes[2])
@@ -81,15 +80,36 @@ final class EndlessGrowthTest {
         scenario.world.runForMs(20);
       }
       scenario.world.runForMs(2000);
-      byte[] key = StoreKeys.image(StoreKeys.Role.HOME, ACTOR);
-      headerBytes[round] =
-          StoredState.load(scenario.west.store().peek(ACTOR.shard(), key).orElseThrow())
-              .header()
-              .length;
+      headerBytes[round] = headerBytes(scenario.west);
     }
 
     assertThat(answers).hasSize(2000).hasOnlyElementsOfType(Answer.Confirmed.class);
     assertThat(headerBytes[1]).isLessThan(headerBytes[0] * 5 / 4);
+  }
+
+  /** Every call of the others pays for that header, since each save encodes it. */
+  @Test
+  @ExpectedToFail("G6")
+  void norByUsingManyClients() {
+    AccessRule rule =
+        new AccessRule(AccessRule.ANY, "SingleProbe", KeyPattern.parse("s"), Set.of("append"));
+    scenario.cluster.secure(List.of(rule), VerifiedToken.OPEN);
+    scenario.deploy(new Catalog(List.of(SingleProbeType.INSTANCE)));
+    SimRegion roomy = scenario.cluster.start(new RegionShape("roomy", 1, 1, 1, 1 << 30));
+    scenario.world.runForMs(15_000);
+    VerifiedToken pass = VerifiedToken.until(Long.MAX_VALUE, Identity.of("eve"));
+    SimClient eve = roomy.connect(CallerSettings.defaults(), pass);
+    scenario.world.runForMs(1000);
+    Request rejected = SingleProbeRef.Requests.append("s", 1, 0).withIfVersion(999);
+
+    for (int client = 1; client <= 128; client++) {
+      for (int number = 1; number <= 500; number++) {
+        eve.caller().call(rejected, CallId.numbered(client, number), 0, _ -> {});
+      }
+      scenario.world.runForMs(100);
+    }
+
+    assertThat(headerBytes(roomy)).as("bytes of the header").isLessThan(64 << 10);
   }
 
   @Test
@@ -167,6 +187,11 @@ final class EndlessGrowthTest {
     }
 
     assertThat(frames[400]).as("frames after 400 moves").isLessThan(frames[10] + 100);
+  }
+
+  private int headerBytes(SimRegion region) {
+    byte[] key = StoreKeys.image(StoreKeys.Role.HOME, ACTOR);
+    return StoredState.load(region.store().peek(ACTOR.shard(), key).orElseThrow()).header().length;
   }
 
   static long heapMib() {

@@ -23,6 +23,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A machine that was down for two releases comes back as it was, with its old disk and jar. */
@@ -211,6 +213,31 @@ final class LongAbsentBuildTest {
     assertThat(west.nodes().getFirst().status().problem()).contains("drops a field", "gone back");
   }
 
+  /** What `tern check` asks, from the moment that the only node is ready again. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100, 300, 1000, 2000})
+  void aCheckForeseesThatWaitHoweverBrieflyTheLastBuildRan(int ranMs) {
+    SimCluster small = new SimCluster(new World(1), build(FIRST), Wiring.DIRECT);
+    SimNode node = small.start(new RegionShape("west", 1, 1, 1, 1 << 20)).nodes().getFirst();
+    assertThat(small.awaitReady(20_000)).isTrue();
+    restart(small, MOVING, List.of(node));
+
+    for (ActorType<?> release : List.of(UNMOVED, MOVING)) {
+      small.world().runForMs(ranMs);
+      small.deploy(build(release), release.equals(MOVING) ? 1 : 0);
+      node.crash();
+      node.start();
+      assertThat(small.awaitReady(20_000)).isTrue();
+    }
+
+    for (int ms = 0; ms < 5000; ms += 10) {
+      assertThat(small.directory().topology().obstacleToDrop(build(MOVED).schema()))
+          .as("after %d ms", ms)
+          .isNotEmpty();
+      small.world().runForMs(10);
+    }
+  }
+
   @Test
   void andAtOneThatDoesNotRememberItsBuild() {
     assertThat(cluster.awaitReady(20_000)).isTrue();
@@ -247,6 +274,34 @@ final class LongAbsentBuildTest {
     }
 
     assertThat(earn("idle")).isEqualTo(200);
+  }
+
+  @Test
+  @ExpectedToFail("D21")
+  void aCutOffRegionServesWithAReleaseThatChangesOnlyCode() {
+    assertACutOffRegionServes(List.of(UNMOVED), MOVING);
+  }
+
+  @Test
+  @ExpectedToFail("U60")
+  void andWithTheOneBeforeIfNothingIsDropped() {
+    assertACutOffRegionServes(List.of(UNMOVED, MOVING), UNMOVED);
+  }
+
+  /** The east's nodes restart in turn with a release, after all have had the others. */
+  private void assertACutOffRegionServes(List<ActorType<?>> rolledOut, ActorType<?> release) {
+    cluster.start(new RegionShape("north", 1, 1, 1, 1 << 20));
+    SimRegion east = cluster.start(new RegionShape("east", 3, 1, 1, 1 << 20));
+    SimClient inEast = east.connect(CallerSettings.defaults());
+    assertThat(cluster.awaitReady(20_000)).isTrue();
+    rolledOut.forEach(it -> restart(it, cluster.nodes()));
+    cluster.links().add((from, to) -> from.region().equals("east") != to.region().equals("east"));
+
+    restart(release, east.nodes());
+
+    assertThat(tryToEarn(inEast, inEast.caller().mintKey()))
+        .as("the node says: %s", east.nodes().getFirst().status().problem())
+        .isInstanceOf(Answer.Confirmed.class);
   }
 
   private static void assertStopsServing(

@@ -153,6 +153,21 @@ final class OldTaskTest {
   /** No build logs such an update now, so the log comes from a cluster that has the region. */
   @Test
   void oneThatLoggedAnUpdateForARegionThatNeverJoinedRefunds() {
+    Request pay = logAnUpdateForARegionThatNeverJoined();
+
+    assertRefunded(pay);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {NEWER_BYTES, 1})
+  void soDoesOneThatLoggedItUnderAnOlderFormat(int lessBytes) {
+    Request pay = logAnUpdateForARegionThatNeverJoined();
+    makeOld(new Input(makeOld(0, 0, lessBytes)).readLong(), 1, lessBytes);
+
+    assertRefunded(pay);
+  }
+
+  private Request logAnUpdateForARegionThatNeverJoined() {
     Catalog build = new Catalog(List.of(TreasuryType.INSTANCE));
     Request pay = TreasuryRef.Requests.payOrUndo("crown", "~3~bob").withIdempotencyKey("once");
     Scenario twin = new Scenario(Wiring.DIRECT);
@@ -171,7 +186,10 @@ final class OldTaskTest {
           .store()
           .poke(CROWN.shard(), key, twin.west.store().peek(CROWN.shard(), key).orElseThrow());
     }
+    return pay;
+  }
 
+  private void assertRefunded(Request pay) {
     Answer retry = restartAndRetry(pay);
 
     assertThat(balance("crown")).as("after %s", retry).isZero();

@@ -30,12 +30,14 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What comes of a run that is stopped, wherever it was running. */
 final class StoppedRunTest implements StoppableType.Judge {
   private final Scenario scenario = new Scenario(Wiring.DIRECT);
   private final List<Long> stoppedAtMs = new ArrayList<>();
   private Set<String> poisoned = Set.of("appendIfEven");
+  private int decodings;
   private int decodingsToSpare;
   private int decodingsToStop;
   private int savesToStop;
@@ -258,6 +260,21 @@ final class StoppedRunTest implements StoppableType.Judge {
     assertThat(scenario.cluster.count(HostStats.Event.RUN_CONVICTED)).isZero();
   }
 
+  /** Such an actor's time goes into its decodings, so this counts those. */
+  @Test
+  @ExpectedToFail("U1")
+  void undoingAnUpdateDoesNotDecodeAllOfALargeState() {
+    inWest(SingleProbeRef.Requests.append("a", 1, 1 << 20));
+    decodings = 0;
+
+    for (int tag = 2; tag < 102; tag++) {
+      assertThat(inWest(SingleProbeRef.Requests.appendAndThrow("a", tag)))
+          .isInstanceOf(Answer.Rejected.class);
+    }
+
+    assertThat(decodings).as("decodings for 100 rejections").isLessThan(50);
+  }
+
   @Test
   void aStoppedQueryOrTaskIsRejected() {
     poisoned = Set.of("look", "relay");
@@ -302,6 +319,7 @@ final class StoppedRunTest implements StoppableType.Judge {
 
   @Override
   public boolean stopsDecoding() {
+    decodings++;
     return noted(decodingsToSpare-- <= 0 && decodingsToStop-- > 0);
   }
 
