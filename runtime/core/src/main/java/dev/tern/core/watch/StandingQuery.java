@@ -85,7 +85,8 @@ final class StandingQuery {
   private boolean ended;
   private boolean awaitsBirth;
 
-  private long publishedAtMs;
+  /** When a query of its own last succeeded. A relayed value may have waited out a cut. */
+  private long evaluatedAtMs;
 
   /** They are cancelled at the end, or they would keep the question, uncounted, until they ran. */
   private final List<Loop.Timer> timers = new ArrayList<>(2);
@@ -235,9 +236,12 @@ final class StandingQuery {
         end(WatchCursor.UNDONE);
         return;
       }
+      evaluatedAtMs = loop.millis();
       // A query sent abroad may return after a later value was relayed.
       if (!ofHome || fresh.version() >= mark.version()) {
         publish(fresh);
+      } else {
+        watchers.forEach(this::offer);
       }
       restMs = restAfterMs(answer, spentNanos);
       if (ofHome) {
@@ -297,7 +301,6 @@ final class StandingQuery {
   private void publish(QueryResult fresh) {
     Check.that(!ofHome || fresh.version() >= mark.version(), "a watched value went back in time");
     value = fresh;
-    publishedAtMs = loop.millis();
     mark = topics.mark(fresh.version(), fresh.digest());
     charge();
     watchers.forEach(this::offer);
@@ -308,7 +311,7 @@ final class StandingQuery {
     boolean undone = mark.undoes(watcher.seen);
     boolean news = mark.follows(watcher.seen) || mark.fallsShortOf(watcher.seen);
     // One that asks for any value would take an old one, as from before a cut, for a new one.
-    boolean tooOld = watcher.seen.digest() == 0 && loop.millis() - publishedAtMs > Await.RENEW_MS;
+    boolean tooOld = watcher.seen.digest() == 0 && loop.millis() - evaluatedAtMs > Await.RENEW_MS;
     if (tell != null && value != null && !tooOld && (undone || news)) {
       watcher.waiting = null;
       waiting--;

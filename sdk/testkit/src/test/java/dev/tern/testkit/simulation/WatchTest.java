@@ -19,6 +19,7 @@ import dev.tern.testkit.probe.MultiProbeRef;
 import dev.tern.testkit.probe.Sight;
 import dev.tern.testkit.probe.SingleProbeRef;
 import dev.tern.testkit.probe.SingleProbeType;
+import dev.tern.testkit.world.SimLinks;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -26,6 +27,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** That changes are pushed promptly and cheaply, in virtual time. Safety is the simulation's. */
 final class WatchTest {
@@ -178,6 +180,47 @@ final class WatchTest {
     scenario.heal();
     scenario.world.runForMs(10_000);
     assertThat(logs(seen)).containsExactly(List.of(1L, 2L));
+  }
+
+  @Test
+  void norOneThatTheCutHeldUp() {
+    append(west, 1);
+    watchSingle(east);
+    SimClient late = scenario.east.connect(CallerSettings.defaults());
+
+    assertOnlyTheLatestIsSeenAtHeal(
+        List.of(late), (from, to) -> !from.region().equals(to.region()));
+  }
+
+  @Test
+  @ExpectedToFail(value = "C4107", withExceptions = AssertionError.class)
+  void evenIfItWasHeldUpOnItsWayToTheClient() {
+    append(west, 1);
+    // Only some connections hold what a cut stops.
+    List<SimClient> clients =
+        IntStream.range(0, 8).mapToObj(_ -> scenario.newClientInWest()).toList();
+    clients.forEach(this::watchSingle);
+
+    assertOnlyTheLatestIsSeenAtHeal(
+        clients, (_, to) -> clients.stream().anyMatch(it -> it.process() == to));
+  }
+
+  private void assertOnlyTheLatestIsSeenAtHeal(List<SimClient> clients, SimLinks.Cut cut) {
+    scenario.cluster.links().add(cut);
+    append(west, 2);
+    scenario.world.runForMs(1000);
+    append(west, 3);
+    scenario.world.runForMs(6000);
+    List<List<Reading<Sight>>> seen = new ArrayList<>();
+    for (SimClient client : clients) {
+      seen.add(new ArrayList<>());
+      SingleProbeRef.of(client.caller(), "s").watching().look(seen.getLast()::add);
+    }
+    scenario.world.runForMs(1000);
+    scenario.cluster.links().remove(cut);
+    scenario.world.runForMs(10_000);
+
+    assertThat(seen).allSatisfy(it -> assertThat(logs(it)).containsExactly(List.of(1L, 2L, 3L)));
   }
 
   @Test
