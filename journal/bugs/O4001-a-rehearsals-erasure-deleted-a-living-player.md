@@ -1,6 +1,6 @@
 # O4001. An erasure in a rehearsal deleted a living player
 
-**Fixed.**
+**Partly fixed.** The erasures of a rehearsal of the latest backup are still heeded. No test can demand otherwise, since such a rehearsal leaves the same files as a real successor.
 
 **Found by** A test of the operator's tools from outside.
 

@@ -4,7 +4,7 @@ These are the bugs that were known in `675720e5` or `77c1a9ed`, and those that w
 Each page says how its bug showed, its cause, its fix and its test. [The known issues](../../README.md#known-issues) list those that are open,
 and [the results](../../docs/waits.md) say what the fixes cost.
 
-Of 665 bugs, 489 are fixed, 129 are partly fixed and 47 are open.
+Of 688 bugs, 511 are fixed, 132 are partly fixed and 45 are open.
 A bug counts as partly fixed if its page admits that any of it is left. The list is not complete: each area that was read closely gave more.
 
 A test class in the last column has a case that is marked `@ExpectedToFail` with the bug's id. `./tern bugs ID` runs [a script](../../tests/bugs/README.md) on real processes.
@@ -139,7 +139,7 @@ These are suspicions from reading, or places where nobody has looked.
 | [D201](D201-an-object-held-twice-came-back-as-two.md) | An object that was held twice came back as two. | fixed | |
 | [D202](D202-a-collection-differed-until-it-was-loaded.md) | A collection behaved in one way until it was loaded, and in another afterwards. | **partly fixed** | |
 | [E180](E180-a-task-refunded-what-it-could-not-read.md) | A task took a result that it could not decode for a failure, and refunded an applied update. | **partly fixed** | |
-| [D700](D700-an-unmigrated-actor-lost-its-value.md) | An actor that had missed a migration lost its value. | **fixed** | |
+| [D700](D700-an-unmigrated-actor-lost-its-value.md) | An actor that had missed a migration lost its value. | fixed | |
 
 ## 2. One player, or an ordinary partition, takes a region down
 
@@ -226,7 +226,7 @@ These are suspicions from reading, or places where nobody has looked.
 | [M51](M51-a-late-state-is-called-current.md) | A stand-in called a state current that had been seconds on its way. | fixed | |
 | [L64](L64-a-held-answer-vouches-for-an-outage.md) | After a failover at the start of a cut, a copy that had missed updates called itself current. | fixed | |
 | [W21](W21-older-view-after-a-latest-query-threw.md) | After a `latest` query threw, its caller was shown an older view. | fixed | |
-| [M32](M32-view-skips-what-its-host-cannot-run.md) | A view left out the tentative updates that its host could not run. | **partly fixed** | |
+| [M32](M32-view-skips-what-its-host-cannot-run.md) | A view left out the tentative updates that its host could not run. | fixed | |
 | [M70](M70-a-stand-in-shows-an-overtaken-update.md) | A stand-in showed an update behind a later one of its client. Its fix brought [M74](M74-a-stand-in-refuses-a-recent-client.md). | fixed | |
 | [M82](M82-a-view-goes-back-on-a-slow-store.md) | After a failover onto a slow store, a view went back though its sequencer was well. | **partly fixed** | |
 | [M83](M83-a-stand-ins-view-goes-back.md) | A state that only a stand-in had shown was taken back by a failover. | **partly fixed** | |
@@ -372,7 +372,7 @@ These are suspicions from reading, or places where nobody has looked.
 | [W12](W12-large-value-kept-client-offline.md) | One large watched value kept the TypeScript client offline for good. | fixed | |
 | [W13](W13-one-listeners-error.md) | A Java listener that threw an `Error` silenced the client's other watches. | fixed | |
 | [W24](W24-many-escapes-overflowed-the-stack.md) | A result with millions of escapes overflowed the TypeScript client's stack. | fixed | |
-| [O8](O8-unsaved-verdicts-crashed-a-shard.md) | A restore left a sequencer's unsaved verdicts in the outbox, and a later leave crashed the shard for ever. | **partly fixed** | |
+| [O8](O8-unsaved-verdicts-crashed-a-shard.md) | A restore left a sequencer's unsaved verdicts in the outbox, and a later leave crashed the shard for ever. | fixed | |
 | [D9](D9-large-loads-stop-postgres-reads.md) | On PostgreSQL, a burst of large loads stopped a loop's loads for minutes. | fixed | |
 | [U15](U15-region-founded-again-on-its-old-schema.md) | A region that joined again took over its old PostgreSQL schema. | fixed | |
 | [X15](X15-connections-fail-replicas.md) | With few file descriptors, a stranger's connections made replicas fail. | **partly fixed** | |
@@ -679,7 +679,7 @@ These are suspicions from reading, or places where nobody has looked.
 | [K1001](K1001-names-that-issuers-still-share.md) | Some names are still shared between issuers. | **partly fixed** |
 | [KN3](KN3-a-promotion-loses-the-ordinary-updates-that-were.md) | A promotion loses the ordinary updates that were not yet shipped. | **partly fixed** |
 | [KN4](KN4-a-region-that-loses-two-of-a-groups.md) | A region that loses two of a group's three disks must be declared lost and restored. | **open** |
-| [KN5](KN5-a-restore-finishes-no-task-that-had-begun.md) | A restore finishes no task that had begun. | **open** |
+| [KN5](KN5-a-restore-finishes-no-task-that-had-begun.md) | A restore finishes no task that had begun. | **partly fixed** |
 | [KN6](KN6-a-node-that-was-declared-gone-but-still.md) | A node that was declared gone but still runs can serve as a second group. | **open** |
 | [KN7](KN7-a-restore-into-a-new-cluster-fences-nothing.md) | A restore into a new cluster fences nothing. | **partly fixed** |
 | [KN8](KN8-an-update-that-is-not-deterministic-can-pass.md) | An update that is not deterministic can pass both the compiler and the test kit. | **open** |
@@ -732,7 +732,7 @@ These are suspicions from reading, or places where nobody has looked.
 | [U2008](U2008-going-back-froze-actors.md) | Going back froze actors whose new field shares an object. | **partly fixed** |
 | [U2009](U2009-a-shorter-expiry-deleted-an-idle-actor.md) | An expiry that was added again, or shortened again, deleted actors that had had no update. | **partly fixed** |
 | [V1003](V1003-two-small-files-missing-on-one-disk-stop-a-region.md) | Two small files missing on one disk stop a region. | fixed |
-| [WC1](WC1-checks-that-were-loosened.md) | Several checks were loosened. | **open** |
+| [WC1](WC1-checks-that-were-loosened.md) | Several checks were loosened. | **partly fixed** |
 | [WD5](WD5-follow-can-skip-a-batch.md) | `tern follow --cursor-file` can skip a batch for good. | **partly fixed** |
 | [WD7](WD7-rules-do-not-judge-a-trades-other-actors.md) | Access rules do not judge a trade's other actors. | fixed |
 | [WD10](WD10-a-skipped-migration-drops-a-value.md) | A cluster that skips a migrating build loses the old value. | **partly fixed** |
@@ -762,9 +762,32 @@ These are suspicions from reading, or places where nobody has looked.
 | [P-17](P-17-standbys-make-a-task-run-out-of-time.md) | With standbys, a task with a few steps abroad runs out of time. | **open** |
 | [S3101](S3101-two-full-disks-mended-in-turn-wait-for-the-absent.md) | With one node down, two full disks that are mended by restarts in turn leave the region waiting for that node. | **open** |
 | [S3102](S3102-readyz-stays-200-though-commits-take-over-8-s.md) | `/readyz` stayed 200 though commits took over 8 s. | fixed |
-| [S3103](S3103-a-held-actor-that-rested-forgot-its-hold-was-old.md) | A held actor that had rested refused late, and blamed the store. | **open** |
+| [S3103](S3103-a-held-actor-that-rested-forgot-its-hold-was-old.md) | A held actor that had rested refused late, and blamed the store. | fixed |
 | [T3001](T3001-a-test-stopped-a-replica-that-was-behind.md) | A test stopped a replica that was still behind. | fixed |
-| [P-19](P-19-large-actors-are-seen-late.md) | Beside large actors, updates are seen and confirmed late. | **open** |
+| [P-19](P-19-large-actors-are-seen-late.md) | Beside large actors, updates are seen and confirmed late. | **partly fixed** |
+| [C4001](C4001-a-watch-that-read-the-clock-was-minutes-old.md) | A watch of a query that read the clock was up to two minutes old. | fixed |
+| [C4002](C4002-a-sorted-map-lost-one-of-two-prices.md) | A sorted map lost one of two spellings of a price. | fixed |
+| [C4003](C4003-some-ordered-views-arrive-sorted.md) | Some ordered views arrive in another order. | **open** |
+| [C4004](C4004-a-new-watch-was-given-a-value-from-before-a-cut.md) | A new watch was given a value from before a cut. | fixed |
+| [C4005](C4005-a-wait-through-a-pool-hung-the-java-client.md) | A wait through a pool's future hung the Java client. | fixed |
+| [C4006](C4006-tern-types-spoiled-names-without-a-locale.md) | `tern types` spoiled names where there was no UTF-8 locale. | fixed |
+| [C4007](C4007-the-first-call-printed-hundreds-of-warnings.md) | The first `./tern call` after a build printed hundreds of warnings. | fixed |
+| [C4008](C4008-java-called-a-receipt-invalid-once-the-token-expired.md) | The Java client called a confirmed update's receipt invalid once its token had expired. | fixed |
+| [C4009](C4009-a-changing-collection-made-a-call-invalid.md) | A thread-safe collection that changed made a sound call invalid. | fixed |
+| [C4101](C4101-a-watchs-check-was-an-ordinary-call.md) | A watch's check was an ordinary call. | fixed |
+| [C4107](C4107-a-value-that-a-cut-held-up-came-first.md) | A value that a cut had held up was a new watch's first. | **partly fixed** |
+| [C4201](C4201-java-took-two-long-subjects-for-one.md) | The Java client took two long numeric subjects for one. | fixed |
+| [C4202](C4202-an-endless-timeout-ended-calls-at-once.md) | An endless timeout ended TypeScript's calls at once. | fixed |
+| [O4001](O4001-a-rehearsals-erasure-deleted-a-living-player.md) | An erasure in a rehearsal deleted a living player. | **partly fixed** |
+| [O4002](O4002-restore-actor-tore-a-trade-across-clusters.md) | `restore-actor` tore a trade with a state of another cluster. | fixed |
+| [O4003](O4003-a-stale-host-served-a-dropped-field-after-256-builds.md) | After 256 builds, a stale host served a field that had been dropped. | fixed |
+| [O4004](O4004-a-sequencer-that-owes-too-many-verdicts-cannot-be-restored.md) | A sequencer that owes over 64 MiB of verdicts cannot be restored. | **open** |
+| [O4101, O4102](O4101-a-restore-finished-the-subtask-of-a-task-in-doubt.md) | A restore finished the subtask of a task that was in doubt. | fixed |
+| [O4201](O4201-two-messages-hid-their-cause.md) | Two messages hid their cause. | fixed |
+| [O4202](O4202-a-guests-leave-gave-away-its-holders-machines.md) | A promoted region's leave said that its nodes could be destroyed. | fixed |
+| [P-20](P-20-staleness-jumps-forward-after-a-dropped-push.md) | A copy understated its staleness after a push was dropped at a standby gate. | fixed |
+| [P4001](P4001-a-wrong-clock-shrank-stale-ms.md) | A wrong clock shrank `staleMs`. | fixed |
+| [P4201](P4201-the-check-timed-a-receipt-from-another-ones-call.md) | The check timed a receipt from another receipt's call. | fixed |
 
 ## Other names of the same bugs
 
