@@ -1,6 +1,6 @@
 # KN39. `tern up --postgres` is sometimes not ready on a busy machine
 
-**Fixed,** for the one cause that could be found. The options of the starts that first showed it were not recorded, so it is not certain that this was theirs.
+**Partly fixed:** for the one cause that could be found. The options of the starts that first showed it were not recorded, so it is not certain that this was theirs.
 
 **Found by** A reading of the project's own records.
 
