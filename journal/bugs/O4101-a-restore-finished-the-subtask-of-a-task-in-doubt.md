@@ -9,7 +9,7 @@ And a restore took back a buyer's debit, and finished the shop's task that his h
 
 **Cause** A task was judged by its own log alone. But its call is itself news from the task that made it.
 
-**Fix** A task that another has called is not finished across a restore, and is listed. Its mark says so even if a client repeats its idempotency key.
+**Fix** A task that another has called, or that has called one, is not finished across a restore, and is listed. Its mark says so even if a client repeats its idempotency key.
 
 **Cost** Those tasks must be mended by hand, as before that fix.
 

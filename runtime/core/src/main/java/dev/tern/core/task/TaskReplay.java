@@ -133,7 +133,7 @@ final class TaskReplay {
 
   private boolean mayBeHalfUndone(TaskCall call) {
     return run.openCall(call.number) != null
-        && exposures.mayHaveArrived(call)
+        && (call.callsTask || exposures.mayHaveArrived(call))
         && !call.staysHome
         && !call.goesBackWhole();
   }
