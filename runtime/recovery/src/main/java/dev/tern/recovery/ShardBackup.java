@@ -7,6 +7,7 @@ import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
+import dev.tern.core.Limits;
 import dev.tern.core.copy.StoppedCopy;
 import dev.tern.core.data.ActorRow;
 import dev.tern.core.data.Erasure;
@@ -17,6 +18,7 @@ import dev.tern.core.ownership.OwnershipHeader;
 import dev.tern.core.recovery.LocationReport;
 import dev.tern.core.recovery.RecoveryRequest;
 import dev.tern.core.recovery.RecoveryResponse;
+import dev.tern.core.sequencer.VerdictPage;
 import dev.tern.core.shard.ExpiryTerms;
 import dev.tern.core.shard.ShardMeta;
 import dev.tern.core.shard.StoreKeys;
@@ -24,6 +26,7 @@ import dev.tern.core.shard.StoredOutcome;
 import dev.tern.core.state.LiveState;
 import dev.tern.core.state.StoredState;
 import dev.tern.core.store.Store;
+import dev.tern.core.task.TaskMark;
 import dev.tern.core.trade.StoredTrades;
 import java.math.BigInteger;
 import java.util.Arrays;
@@ -40,6 +43,8 @@ import java.util.stream.Stream;
  * region was stopped, it also has the copies, less their states.
  */
 final class ShardBackup {
+  /** Leaves room in a message and a commit for the state and the header. */
+  private static final int MOST_OUTBOX_BYTES = Limits.MESSAGE_BYTES / 2;
 
   private final NavigableMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
   private long clockS;
@@ -177,8 +182,17 @@ final class ShardBackup {
         clockS,
         OwnershipHeader.readdress(image.header(), to),
         image.state(),
-        outbox(StoreKeys.Role.HOME, actor).toList(),
+        fitted(outbox(StoreKeys.Role.HOME, actor).toList()),
         forgottenCalls());
+  }
+
+  /** A leave waits until an outbox fits in one message. A restore can only give up its results. */
+  private static List<byte[]> fitted(List<byte[]> outbox) {
+    return outbox.stream().mapToLong(it -> it.length).sum() <= MOST_OUTBOX_BYTES
+        ? outbox
+        : outbox.stream()
+            .map(it -> TaskMark.isOne(it) ? it : VerdictPage.of(it).withoutPayloads().bytes())
+            .toList();
   }
 
   private List<Store.Entry> forgottenCalls() {

@@ -73,7 +73,15 @@ public record VerdictPage(int region, long first, int count, int weightBytes, by
 
   VerdictPage bare(Original original) {
     Output out = new Output(256).writeRaw(bytes, 0, RUNS_AT);
-    original.write(out.writeByte(BARE));
+    return withoutPayloads(original.write(out.writeByte(BARE)));
+  }
+
+  /** The same verdicts and versions, with no results or reasons. */
+  public VerdictPage withoutPayloads() {
+    return original() != null ? this : withoutPayloads(new Output(256).writeRaw(bytes, 0, RUNS_AT));
+  }
+
+  private VerdictPage withoutPayloads(Output out) {
     forEach(
         (run, method) -> {
           run.withoutPayloads().write(out);

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param arguments null if they are so large that they lie in the task's log
  * @param unendedWork how many runs in a row have started blocking work, and not been seen to end it
  */
-record TaskMark(
+public record TaskMark(
     TaskName name,
     int method,
     long floor,
@@ -34,7 +34,7 @@ record TaskMark(
   private static final int OVERHEAD_BYTES = 200;
 
   /** Every other entry of an actor's outbox begins with the id of a region, which is never 0. */
-  static boolean isOne(byte[] entry) {
+  public static boolean isOne(byte[] entry) {
     return entry.length > Integer.BYTES && new Input(entry).readInt() == 0;
   }
 
