@@ -95,6 +95,25 @@ final class SurvivingTaskTest {
     assertThat(drill.cluster.count(HostStats.Event.TASK_STUCK)).isOne();
   }
 
+  /** Versions go back, and are used again for other states. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oneThatHoldsAVersionOfAnotherActorIsListed(boolean forALaterStep) {
+    BackupFolder backup = drill.backUp(folder);
+    drill.region("south").destroy();
+    long seen = 1;
+    drill.call(
+        "east",
+        forALaterStep
+            ? CoinJarRef.Requests.editLater("ana", 7, "bo", seen)
+            : CoinJarRef.Requests.edit("ana", 7, "bo", seen));
+
+    restore(backup);
+
+    assertThat(tags("bo")).isEmpty();
+    assertThat(drill.cluster.count(HostStats.Event.TASK_STUCK)).isOne();
+  }
+
   /** It is called as a task calls it, which is in doubt now, and may have been undone. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

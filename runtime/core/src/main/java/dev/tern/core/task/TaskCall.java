@@ -89,6 +89,9 @@ final class TaskCall {
   /** Whether it is a query or an update of the task's own single-instance actor, and no trade. */
   boolean staysHome;
 
+  /** Whether it is an update on condition that another actor than the task's has some version. */
+  boolean holdsOthersVersion;
+
   /** Whether it calls another task. */
   boolean callsTask;
 

@@ -239,6 +239,7 @@ final class TaskCalls implements TaskContext {
         toTask || method == TradePart.METHOD || request.method().type().hasEffects(method);
     update.soleCallee = reachesOthers ? null : callee;
     update.staysHome = home && !toTask && method != TradePart.METHOD;
+    update.holdsOthersVersion = !home && request.ifVersion() != Request.ANY_VERSION;
     update.birthRegion = callee.birthRegion();
     update.needsResult = request.method().result() != Shape.Primitive.VOID;
     onCall.accept(update);

@@ -217,6 +217,10 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run {
 
   @Override
   public void caughtUp() {
+    if (open.values().stream().anyMatch(this::mayHoldUndoneVersion)) {
+      closer.answer(log.outdated());
+      return;
+    }
     if (!exposures.takeOver(open.values(), shard.site().cluster().topology())) {
       abandon();
       return;
@@ -243,7 +247,16 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run {
     advance();
   }
 
+  /** A restore takes versions back, and they are then used again for other states. */
+  private boolean mayHoldUndoneVersion(TaskCall call) {
+    return call.holdsOthersVersion && log.predatesRestore(0);
+  }
+
   private void asked(TaskCall call) {
+    if (!replaying && mayHoldUndoneVersion(call)) {
+      closer.answer(log.outdated());
+      return;
+    }
     open.put(call.number, call);
     if (call.kind == Kind.REGIONAL_UPDATE && !closer.closed()) {
       log.delayMove();

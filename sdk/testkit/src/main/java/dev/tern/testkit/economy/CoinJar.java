@@ -44,6 +44,17 @@ public class CoinJar {
   }
 
   @Task
+  public static CompletableFuture<Void> edit(TaskContext context, int tag, String of, long seen) {
+    return CoinJarRef.of(context, of).ifVersion(seen).note(tag);
+  }
+
+  @Task
+  public static CompletableFuture<Void> editLater(
+      TaskContext context, int tag, String of, long seen) {
+    return CoinJarRef.of(context, "cy").note(tag).thenCompose(_ -> edit(context, tag, of, seen));
+  }
+
+  @Task
   public static CompletableFuture<Void> donate(TaskContext context, int tag, String board) {
     return CoinJarRef.of(context, context.key())
         .note(-tag)
