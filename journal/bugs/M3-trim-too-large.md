@@ -14,7 +14,7 @@ Several acknowledgements could still meet in one commit, so one that finds the b
 **Cost** A backlog of many small batches drains in more, smaller pushes. Pages that an earlier build has stored keep their old weights, so a shard that is failing in this way already is not healed.
 
 **Left** The deletions at the end of a handover do not look whether the batch is full. It takes backlogs of over 58 MiB in all, whose handovers end in one commit of one shard.
-In the simulator the batch then overflowed while it was being sealed, where nothing catches that. By reading, a real node logs the error, and that loop seals no more commits for that store group. No case shows the pages of an earlier build.
+The shard then fails, and is loaded again. If the batch overflowed just as it was being sealed, nothing used to catch that, and the loop would seal no more commits for its store group. `LostRegionsVerdictsTest#aCommitThatOverflowsAsItIsSealedFailsOnlyItsShard` fails without that guard. No case shows the pages of an earlier build.
 
 **Found by** The reviewers of `675720e5`.
 

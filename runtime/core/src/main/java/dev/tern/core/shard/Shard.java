@@ -440,12 +440,17 @@ public final class Shard {
       run(beforeCommit.get(i));
     }
     beforeCommit.clear();
-    if (writes.size() > 0) {
-      meta.joinBatch();
+    try {
+      if (writes.size() > 0) {
+        meta.joinBatch();
+      }
+      witnesses.finishBatch(writes.size() > 0, sealedSequence + 1);
+      // It may be lost without harm, so it needs no mark.
+      lapses.unsaved().finishBatch();
+    } catch (RuntimeException e) {
+      // Otherwise the commit would never be sealed, for any shard of the lane.
+      fail(e);
     }
-    witnesses.finishBatch(writes.size() > 0, sealedSequence + 1);
-    // It may be lost without harm, so it needs no mark.
-    lapses.unsaved().finishBatch();
   }
 
   /** Adds the open batch to a commit, and returns whether it has any write. */

@@ -45,6 +45,21 @@ final class LostRegionsVerdictsTest {
   @Test
   @ExpectedToFail("M3")
   void norDoTheirHandovers() {
+    leaveWithAPause();
+
+    assertThat(ticker.cluster.count(HostStats.Event.SHARD_CRASHED)).isZero();
+    assertThat(keyBytes()).isLessThan(1 << 20);
+  }
+
+  @Test
+  void aCommitThatOverflowsAsItIsSealedFailsOnlyItsShard() {
+    leaveWithAPause();
+    world.runForMs(30_000);
+
+    assertThat(keyBytes()).isLessThan(1 << 20);
+  }
+
+  private void leaveWithAPause() {
     ticker.cluster.start(new RegionShape("heir", 1, 1, 1, 1 << 30));
     leaveVerdictsUntaken();
     far.store().slowDown(400);
@@ -62,9 +77,6 @@ final class LostRegionsVerdictsTest {
     assertThat(world.runUntil(() -> taken[0], 10_000)).isTrue();
     leaver.process().pause(1500);
     world.runForMs(15_000);
-
-    assertThat(ticker.cluster.count(HostStats.Event.SHARD_CRASHED)).isZero();
-    assertThat(keyBytes()).isLessThan(1 << 20);
   }
 
   private void leaveVerdictsUntaken() {
