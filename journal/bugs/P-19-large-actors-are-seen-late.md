@@ -43,7 +43,7 @@ Two things were not tried: pacing all the backlogs of a host together, and commi
 So does a sequencer that has lost what it received, unless its host has changed.
 
 **The late verdict in `regions` was none.** The update had been confirmed at 44.0 s. At 94.4 s its key was sent again, to a region that had joined since, which gave a new receipt.
-That one had the first outcome 0.8 s later. The judge counts from the update's first receipt, and it has not been changed.
+That one had the first outcome 0.8 s later. The judge counted from the update's first receipt, which was [its own bug](P4201-the-check-timed-a-receipt-from-another-ones-call.md).
 
 **Test** `LargeUpdatesTest`, `LateGateTest` and `ShipperWindowTest`. None shows JRaft's buffers, or the share of the heap. What is left needs real cores, and only `./tern promises large` shows it.
 The wait at the gate that comes with it is in `SlowShippingTest#norDoesAVerdictFromAbroad`, which is expected to fail.

@@ -4,7 +4,7 @@ These are the bugs that were known in `675720e5` or `77c1a9ed`, and those that w
 Each page says how its bug showed, its cause, its fix and its test. [The known issues](../../README.md#known-issues) list those that are open,
 and [the results](../../docs/waits.md) say what the fixes cost.
 
-Of 688 bugs, 511 are fixed, 132 are partly fixed and 45 are open.
+Of 690 bugs, 512 are fixed, 133 are partly fixed and 45 are open.
 A bug counts as partly fixed if its page admits that any of it is left. The list is not complete: each area that was read closely gave more.
 
 A test class in the last column has a case that is marked `@ExpectedToFail` with the bug's id. `./tern bugs ID` runs [a script](../../tests/bugs/README.md) on real processes.
@@ -14,12 +14,11 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 
 The README lists every open bug. In this order:
 
-1. **Worse than in `77c1a9ed`:** P-19, which is untraced, T2002 and P-17, which came with standbys as the default, E1102, and the rests of M2101 and C2101.
-2. **The check of the promises, whole and on quiet cores.** [Runs 16 and 17](../../tests/promises/RESULTS.md) had all but `pairs` between them. `upgrade` (P-17), `large` and `regions` (P-19) break lines of time or service. We expect 20 minutes in four lanes of eight cores.
-3. **Losses and wrong answers for which no fix has been tried:** KN5, D640, O909b, KN9 and K11. The pages of D200, D203, KN8, E92, E160 and E180 argue that none is possible. Attempts at E908, E151, O3001 and O3007 did harm, and were undone.
-4. **Nodes that end, and hangs:** attempts at X4 and the rest of E221 failed. E91, T1, E23, S880, KN17, L23, E19, KN18, L1 and L5 have had none since the release.
-5. **Refusals:** M12, KN31, L40, M11, M74, M34, O2004 and R1001. None is begun.
-6. **Tests that have failed now and then:** `SocketTest` (L9), `DirectoryIT` (T1001), and the quick audit and `EmptyDisksIT` (T2001). Then the loosened checks (WC1).
+1. **Worse than in `77c1a9ed`:** P-19, T2002 and P-17, which came with standbys as the default, E1102, and the rests of M2101 and C2101. Since the last change for T2002, two of three peaks had about 20 more refusals, which is untraced.
+2. **Losses and wrong answers that need a new format or protocol:** the rests of KN5, D640 and C4107, and O909b and C3003. Attempts at KN9, O909b, C3003, E908, E151, O3001 and O3007 did harm, and were undone. C4003 has had none. The pages of D200, D203, KN8, E92, E160, E180 and K11 argue that no fix is possible.
+3. **Nodes that end, and hangs:** attempts at X4 and the rest of E221 failed. E91, T1, E23, S880, KN17, L23, E19, KN18, L1, L5, S3101 and P4101 have had none since the release.
+4. **Refusals:** M12, KN31, M11, M74, M34, O2004, R1001 and KN20. No code has been tried for what is left of them.
+5. **Tests that have failed now and then:** `SocketTest` (L9), `DirectoryIT` (T1001), and the quick audit and `EmptyDisksIT` (T2001). Then what is left of the loosened checks (WC1).
 
 ### Not tried
 
@@ -39,23 +38,27 @@ These are suspicions from reading, or places where nobody has looked.
 - After a kill with no reboot, the record in `/dev/shm` shows that a disk has gone back, but is ignored if all members answer. It could narrow S7.
 - Six `latest` reads just after a promotion were two updates behind, probably by KN3.
 - A query that the load shedder gives up is in doubt, and is told to retry with its key.
-- After a promotion onto a leaver, `tern status` says that a standby "in null" is behind.
 - A wiped founder whose fellow founders were all replaced, or that of a promoted guest.
 - 2,000 large senders on a node of 256 MiB drained at only 35 letters a second.
 - Any restore makes `restore-actor` refuse every trader of an earlier backup. An erasure that an heir inherits may overwrite a later one.
-- Damaged backups and `--verify`; exports beside promotions; more than 256 builds; the console; whether hosts doze; any run of over 29 minutes.
+- Two presence leases of the last release with equal arguments become one, so `left` may run once for two `joined`.
+- `erase --backups`, `restore-actor --undelete`, and a loss before the next backup may delete the actor again. No backup has a node's record of its issuers' prefixes.
+- A checkout's `./tern node` also hosts the sample, so `tern upgrade` then refuses a build that lacks it.
+- A key whose verdict came after a long cut was in doubt for good 11 minutes later, through another region. A call that `DeadlockBreaker` fails is not noted as in doubt.
+- A `YearMonth` after 9999 is written in a form that is then refused. Java takes the empty key, which HTTP cannot call. An actor's method named `then` may be called by TypeScript's `await`.
+- With two regions, a `@Survives` call is refused with "see 'tern status'", which exits with 0.
+- Damage to an increment's base; exports beside promotions; a failover of PostgreSQL; going back a build under load; Spring Boot; the console; whether hosts doze; any run of over 37 minutes.
 
 ### Not run
 
-- A whole `./tern promises`, the whole audit and the whole of `./tern mutate`, on any code since `77c1a9ed`. No planted bug covers `ToldFailures`.
-- The controls of the fixed bugs' scripts, after their fixes. Most scripts in `tests/bugs` last ran on `77c1a9ed`.
+- The whole audit and the whole of `./tern mutate`, on any code since `77c1a9ed`. No planted bug covers `ToldFailures`.
+- The scripts of the 90 bugs that were found in `77c1a9ed` last ran on `12488a16`, with their controls left out. None showed its bug. Those that promote a region, and those of K901 and X909, were given the options, rules and names that CHANGELOG.md now asks for, which nobody else has checked. R908's and E911's could not tell.
 - These fixes were only read by someone else, and not attacked on real processes: R901, R904, R906, R908 to R911, R1101 to R1105, O904, O906, O912 to O914, O1002, O1006, D906 to D909, D911, C901, V1002, X901, X903, X906, M902, M903, A902, C1005, K901, K904, KN20, M121, U909, U2012, E905, E1109, V2001 to V2003, WD4, WD8, WD11, WD12, KN7, O2002, O2003, X902, X905, A903 and K221. The standbys' succession had one run.
 - Nobody but their authors has tried these: U910, A904 to A906, C906, E1105, E1106, E1108, O910, O2001, O2004 to O2007, W901, standbys that come on in an upgrade, and every fix of a bug whose number is 2101 or more.
 - These later fixes were at most read by someone else: KN16, W60, U2003, E5, E912, E300, WD7, X9, C2104, C3001 to C3005, D2, W9, L63, U19, T1001 and P-18, as were U222, R912, M3, O3003 and D160. KN16, W60, U2003, E5 and E912 have not run on real nodes.
-- Nobody but their authors has read O3008's and S3102's fixes, the undoing of R3101 to R3103, or the new set-up of `StoppedReplicasIT` (T3001).
-- The tests of C3001 to C3005, W9, D160, O3006, E3101 to E3103 and R3101 were not seen to fail without their fixes. R3102 and R3103 have no test. The scripts of C3002, O3005 and O3006 were not run again.
-- `SocketThrottleTest` now demands that a socket's calls wait only once 512 KiB of answers have piled up, as C2101's fix needs.
-- Several scripts can no longer tell, since Tern now refuses or waits where it answered wrongly: those of U2001, U2003, U2006, V2004, X909 and E911. A copy of the last that counts a waiting call passes, and is less strict. Any that promotes a region needs `--accept-unshipped-loss` or `--accept-data-loss`.
+- Nobody but their authors has read the fixes of O3008 and S3102. Those of O4004, O4103, O4202, C4201, C4202 and M3's guard were at most read by someone else. O8's, O4004's and P-20's have not run on real nodes.
+- The tests of C3001 to C3005, W9, D160, O3006, E3101 to E3103 and R3101 were not seen to fail without their fixes. The scripts of C3002, O3005 and O3006 were not run again.
+- Several later scripts can no longer tell, since Tern now refuses or waits where it answered wrongly: those of U2001, U2003, U2006, V2004 and O4001.
 - Many new tests were not seen to fail without their fixes: those of restores and erasures, `EarlierBuildTest`, `FollowIT`, `SocketPulseTest`, and most of the clients'.
 - No test opens a presence lease of disk format 6. `TernCallsFailing` and `TernCertificateExpiring` have not been evaluated by Prometheus.
 - The figures in `docs/results.md` are without standbys. The bench's players do not ping as often as the clients now do.
@@ -63,8 +66,8 @@ These are suspicions from reading, or places where nobody has looked.
 - No whole run of the tests has used the runner's present sizes.
 - `OwnedActor` still has two jobs. `ShardMeta` and `OwnershipRecord` are over 550 lines too, and were not examined for a split.
 - Many pages give no cost for their fix. Only [the sum](../cost-of-format-7.md) was measured.
-- The loosened tests of WC11 have not been put back. Two promises are narrower than they were: a locked trader can hold up its shard's feed (D903), and there is no way back across a dropped field (U2001).
-- Most bugs that are known only from reading have no test that is expected to fail. Nor have S3103 and the remainders of M3, O8, L61, L62, X4, X15, U2009, X10, KN7 and R2101.
+- Two promises are narrower than they were: a locked trader can hold up its shard's feed (D903), and there is no way back across a dropped field (U2001).
+- These open bugs have no case that is expected to fail. O4001, KN11, KN12, KN14, KN32 and KN33 say why on their pages. M5, E153, L1 and D160 did not show in a test. P-19, KN19 to KN21, KN26, KN29, KN30, KN34, KN39, X4, X15, KN13, S880 and KN17 need real cores or heaps. Nor have the gaps in the checks one.
 
 ## 1. Lost data and wrong answers from one mistake or one fault
 
@@ -710,7 +713,7 @@ These are suspicions from reading, or places where nobody has looked.
 | [KN33](KN33-no-detour-round-a-slow-link.md) | Traffic does not go round a link that is only slow or lossy. | **partly fixed** |
 | [KN34](KN34-stated-aims-are-missed-2-times-the-last.md) | Stated aims are missed: 2 times the last release's calls a CPU-second. | **open** |
 | [KN37](KN37-the-check-of-the-promises-is-not-clean.md) | The check of the promises breaks a few lines in most runs. | **open** |
-| [KN39](KN39-tern-up-postgres-is-sometimes-not-ready-on.md) | `tern up --postgres` is sometimes not ready on a busy machine. | **open** |
+| [KN39](KN39-tern-up-postgres-is-sometimes-not-ready-on.md) | `tern up --postgres` is sometimes not ready on a busy machine. | **partly fixed** |
 | [KN40](KN40-seen-once-and-never-explained-a-nodes-port.md) | Seen once and never explained: a node's port stayed closed for 90 s in `HeapIT`. | **open** |
 | [KN42](KN42-the-check-of-the-promises-leaves-37-lines.md) | The check of the promises leaves 37 lines unexercised, excuses more under R5.d than it did. | **open** |
 | [KN43](KN43-no-seed-reaches-ticks-events-presence-or-a.md) | No seed reached ticks, events or presence, and none reaches a real standby's filling. | **partly fixed** |
@@ -788,13 +791,19 @@ These are suspicions from reading, or places where nobody has looked.
 | [P-20](P-20-staleness-jumps-forward-after-a-dropped-push.md) | A copy understated its staleness after a push was dropped at a standby gate. | fixed |
 | [P4001](P4001-a-wrong-clock-shrank-stale-ms.md) | A wrong clock shrank `staleMs`. | fixed |
 | [P4201](P4201-the-check-timed-a-receipt-from-another-ones-call.md) | The check timed a receipt from another receipt's call. | fixed |
+| [O4103](O4103-a-finished-task-used-a-version-from-before-the-restore.md) | A task that was finished after a restore used a version from before it. | fixed |
+| [P4101](P4101-repeats-choke-a-thin-link.md) | Repeated backlogs choke a thin link. | **open** |
 
 ## Other names of the same bugs
 
-P-1 to P-19 are the findings of [the check of the promises](../../tests/promises/RESULTS.md). An id with K is a defect that the documents already admitted.
+P-1 to P-20 are the findings of [the check of the promises](../../tests/promises/RESULTS.md). An id with K is a defect that the documents already admitted.
 
 | id | is |
 | --- | --- |
+| C4102, C4103, C4106 | [C4101](C4101-a-watchs-check-was-an-ordinary-call.md) |
+| C4104 | [C4005](C4005-a-wait-through-a-pool-hung-the-java-client.md) |
+| C4105 | [C4009](C4009-a-changing-collection-made-a-call-invalid.md) |
+| O4102 | [O4101](O4101-a-restore-finished-the-subtask-of-a-task-in-doubt.md) |
 | E2 | [L1](L1-long-journal-never-loads.md) |
 | M1 | [E4](E4-a-spin-in-a-stint-was-never-stopped.md) |
 | M6 | [X2](X2-a-made-up-field-held-up-a-region.md) |
