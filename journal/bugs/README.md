@@ -4,7 +4,7 @@ These are the bugs that were known in `675720e5` or `77c1a9ed`, and those that w
 Each page says how its bug showed, its cause, its fix and its test. [The known issues](../../README.md#known-issues) list those that are open,
 and [the results](../../docs/waits.md) say what the fixes cost.
 
-Of 690 bugs, 512 are fixed, 133 are partly fixed and 45 are open.
+Of 690 bugs, 513 are fixed, 133 are partly fixed and 44 are open.
 A bug counts as partly fixed if its page admits that any of it is left. The list is not complete: each area that was read closely gave more.
 
 A test class in the last column has a case that is marked `@ExpectedToFail` with the bug's id. `./tern bugs ID` runs [a script](../../tests/bugs/README.md) on real processes.
@@ -52,7 +52,7 @@ These are suspicions from reading, or places where nobody has looked.
 ### Not run
 
 - The whole audit and the whole of `./tern mutate`, on any code since `77c1a9ed`. No planted bug covers `ToldFailures`.
-- The scripts of the 90 bugs that were found in `77c1a9ed` last ran on `12488a16`, with their controls left out. None showed its bug. Those that promote a region, and those of K901 and X909, were given the options, rules and names that CHANGELOG.md now asks for, which nobody else has checked. R908's and E911's could not tell.
+- The scripts of the 90 bugs that were found in `77c1a9ed` last ran on `79881dd9`, with their controls left out. None showed its bug. Those that promote a region, and those of K901 and X909, were given the options, rules and names that CHANGELOG.md now asks for, which nobody else has checked. R908's and E911's could not tell.
 - These fixes were only read by someone else, and not attacked on real processes: R901, R904, R906, R908 to R911, R1101 to R1105, O904, O906, O912 to O914, O1002, O1006, D906 to D909, D911, C901, V1002, X901, X903, X906, M902, M903, A902, C1005, K901, K904, KN20, M121, U909, U2012, E905, E1109, V2001 to V2003, WD4, WD8, WD11, WD12, KN7, O2002, O2003, X902, X905, A903 and K221. The standbys' succession had one run.
 - Nobody but their authors has tried these: U910, A904 to A906, C906, E1105, E1106, E1108, O910, O2001, O2004 to O2007, W901, standbys that come on in an upgrade, and every fix of a bug whose number is 2101 or more.
 - These later fixes were at most read by someone else: KN16, W60, U2003, E5, E912, E300, WD7, X9, C2104, C3001 to C3005, D2, W9, L63, U19, T1001 and P-18, as were U222, R912, M3, O3003 and D160. KN16, W60, U2003, E5 and E912 have not run on real nodes.
@@ -784,7 +784,7 @@ These are suspicions from reading, or places where nobody has looked.
 | [O4001](O4001-a-rehearsals-erasure-deleted-a-living-player.md) | An erasure in a rehearsal deleted a living player. | **partly fixed** |
 | [O4002](O4002-restore-actor-tore-a-trade-across-clusters.md) | `restore-actor` tore a trade with a state of another cluster. | fixed |
 | [O4003](O4003-a-stale-host-served-a-dropped-field-after-256-builds.md) | After 256 builds, a stale host served a field that had been dropped. | fixed |
-| [O4004](O4004-a-sequencer-that-owes-too-many-verdicts-cannot-be-restored.md) | A sequencer that owes over 64 MiB of verdicts cannot be restored. | **open** |
+| [O4004](O4004-a-sequencer-that-owes-too-many-verdicts-cannot-be-restored.md) | A sequencer that owed over 64 MiB of verdicts could not be restored. | fixed |
 | [O4101, O4102](O4101-a-restore-finished-the-subtask-of-a-task-in-doubt.md) | A restore finished the subtask of a task that was in doubt. | fixed |
 | [O4201](O4201-two-messages-hid-their-cause.md) | Two messages hid their cause. | fixed |
 | [O4202](O4202-a-guests-leave-gave-away-its-holders-machines.md) | A promoted region's leave said that its nodes could be destroyed. | fixed |
