@@ -19,7 +19,7 @@ awk '/^(duration_s|at_s|for_s|recover_s) = /{$3=int(($3+7)/8)} 1' workloads/peak
 No run broke a rule of safety, and every run missed rule 7. The CPU is the same within the noise. The new commit missed more windows, and we did not look for why.
 
 Runs this small mostly measure fixed costs and the JIT, so they would hide a dearer call. An earlier set at a tenth of the size was given too little time, and no run of it ended.
-[The half-length peak](half-length-runs.md) has yet to be repeated. Each [bug's page](bugs/README.md) has the waits that its fix adds.
+[The half-length peak](half-length-runs.md) was repeated later, [below](#the-half-length-peak). Each [bug's page](bugs/README.md) has the waits that its fix adds.
 
 ## With standbys on by default
 
@@ -50,3 +50,27 @@ A call takes 39% more CPU, by the medians. No run broke a rule of safety. The fa
 | `74ff9007` | 2 | 549 | 71 | 7, 9, 9 | 1.1, 1.9, 6.1 |
 
 A call takes 34% more CPU than in the release, by the medians, which is as before within the noise. Fewer calls fail, but as many windows are missed, and verdicts after the power loss were late in every run. No run broke a rule of safety.
+
+## The half-length peak
+
+`b56425c3` took turns with `77c1a9ed` on 32 AMD EPYC cores that ran nothing else, each with its own defaults and its AOT cache. So only the new commit had standbys.
+
+```sh
+awk '/^(duration_s|at_s|for_s|recover_s) = /{$3=int(($3+1)/2)} 1' workloads/peak.toml > peak.toml
+./tern bench peak.toml --scale 0.1
+```
+
+| commit | CPU-seconds waited for the hypervisor | calls a CPU-second | rules missed | windows missed, of 531 | calls failed in each fault | longest wait in each, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| `77c1a9ed` | 11 | 8,356 | 7 | 1 | 0, 0, 0 | 0.91, 1.35, 1.27 |
+| `b56425c3` | 46 | 5,740 | 7 | 54 | 0, 0, 0 | 1.21, 2.00, 1.50 |
+| `77c1a9ed` | 58 | 8,413 | none | 0 | 0, 0, 0 | 0.77, 1.31, 1.34 |
+| `b56425c3` | 149 | 6,242 | 7 and 8 | 67 | 0, 0, 0 | 2.75, 1.67, 1.59 |
+| `77c1a9ed` | 91 | 8,318 | none | 0 | 0, 0, 0 | 1.00, 1.42, 1.32 |
+| `b56425c3` | 9 | 6,719 | 7 | 1 | 0, 0, 0 | 1.17, 1.65, 1.58 |
+
+**A call takes 34% more CPU, by the medians:** 160 µs against 120, and 149 in the quietest run. The release passed two runs of three, and the new commit none. No run broke a rule of safety.
+
+The median confirmation rose from 0.28 to 0.52 s, and memory from 31 to 36 GiB. The median call stayed between 9 and 10 ms.
+In the new commit's first run, 28 calls outside the faults were refused as `OVERLOADED`.
+The bench put 82% and 98% of the late calls of its two bad runs down to slow syncs. In the second, the control missed the same windows. All nodes share one machine's disk, and we did not test whether the standbys' writes slowed it.
