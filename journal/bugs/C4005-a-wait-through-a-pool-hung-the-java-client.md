@@ -8,8 +8,8 @@
 
 **Cause** [KN16](KN16-allof-hangs-the-java-client.md)'s fix knew only waits for a `CompletableFuture`.
 
-**Fix** `DeadlockBreaker` takes any wait or sleep of the client's thread for one, if a task that it has queued there has not run meanwhile.
+**Fix** `DeadlockBreaker` takes any wait or sleep of the client's thread for one, if a task that it has queued there has not run meanwhile, and the thread has ended no call.
 
 **Cost** A listener that sleeps or waits for over 2 s now fails the open calls as in doubt, which it used to delay.
 
-**Test** `DeadlockBreakerTest#aWaitThroughAPoolsFutureFailsThePoolsCall` fails without the fix. So did `#aLoopOfSleepsIsAWaitToo`, after a first fix that left sleeps out (C4104).
+**Test** `DeadlockBreakerTest#aWaitThroughAPoolsFutureFailsThePoolsCall` fails without the fix. So did `#aLoopOfSleepsIsAWaitToo`, after a first fix that left sleeps out (C4104), and `#briefSleepsInManyContinuationsDoNotAddUp`, after a second that added them up (O4302).

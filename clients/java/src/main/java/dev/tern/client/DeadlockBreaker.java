@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,7 @@ final class DeadlockBreaker {
   private final List<CompletableFuture<?>> madeThisTurn = new ArrayList<>();
   private final AtomicBoolean watching = new AtomicBoolean();
   private final AtomicBoolean probing = new AtomicBoolean();
+  private final AtomicLong endedByClient = new AtomicLong();
   private volatile @Nullable Thread client;
   private long turn;
 
@@ -38,9 +40,17 @@ final class DeadlockBreaker {
   }
 
   @SuppressWarnings("UndefinedEquals") // A future is known by its identity.
+  private boolean ended(CompletableFuture<?> call) {
+    if (Thread.currentThread().equals(client)) {
+      endedByClient.incrementAndGet();
+    }
+    return open.remove(call);
+  }
+
+  @SuppressWarnings("UndefinedEquals")
   void add(CompletableFuture<?> call) {
     open.add(call);
-    var _ = call.handle((_, _) -> open.remove(call));
+    var _ = call.handle((_, _) -> ended(call));
     if (Thread.currentThread().equals(client)) {
       addToTurn(call);
     }
@@ -65,6 +75,7 @@ final class DeadlockBreaker {
     Duration waited = Duration.ZERO;
     do {
       long seenTurn = turnToWatch();
+      long seenEnded = endedByClient.get();
       boolean waits = clientWaits();
       if (waits && !probing.getAndSet(true)) {
         waited = Duration.ZERO;
@@ -72,7 +83,7 @@ final class DeadlockBreaker {
       }
       LockSupport.parkNanos(patience.toNanos());
       // An idle thread may wait too, but has then run the probe.
-      boolean stuck = waits && clientWaits() && probing.get();
+      boolean stuck = waits && clientWaits() && probing.get() && endedByClient.get() == seenEnded;
       waited = stuck ? waited.plus(patience) : Duration.ZERO;
       if (waited.compareTo(LONGEST_WAIT) >= 0) {
         List.copyOf(open).forEach(DeadlockBreaker::fail);

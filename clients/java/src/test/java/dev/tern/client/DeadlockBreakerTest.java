@@ -10,6 +10,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 final class DeadlockBreakerTest {
@@ -83,6 +85,22 @@ final class DeadlockBreakerTest {
       } finally {
         call.complete(0L);
       }
+    }
+  }
+
+  @Test
+  void briefSleepsInManyContinuationsDoNotAddUp() {
+    try (ExecutorService loop = Executors.newSingleThreadExecutor()) {
+      DeadlockBreaker breaker = new DeadlockBreaker(loop, Duration.ofMillis(10));
+      var calls = Stream.generate(CompletableFuture<Long>::new).limit(700).toList();
+      for (CompletableFuture<Long> call : calls) {
+        breaker.add(call);
+        var _ = call.thenRun(() -> LockSupport.parkNanos(5_000_000));
+      }
+
+      CompletableFuture.runAsync(() -> calls.forEach(it -> it.complete(1L)), loop).join();
+
+      assertThat(calls).noneMatch(CompletableFuture::isCompletedExceptionally);
     }
   }
 
