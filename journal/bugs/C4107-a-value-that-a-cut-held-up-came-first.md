@@ -10,6 +10,6 @@
 
 **Fix** A host gives a new watch a value only if a query of its own has succeeded in the last 5 s. A client cannot tell a push's age: that would take a new field in the protocol, which was not built.
 
-**Cost** None.
+**Cost** A new watcher of an actor abroad gets nothing while the host's queries of it fail, even if pushes arrive.
 
 **Test** `WatchTest#norOneThatTheCutHeldUp` fails without the fix. `#evenIfItWasHeldUpOnItsWayToTheClient` is expected to fail.

@@ -8,8 +8,8 @@
 
 **Cause** Only the task's log was judged, and not a version among its arguments.
 
-**Fix** A task from before a restore makes no conditional update of another actor. It stops there, and is listed.
+**Fix** A task from before a restore makes no conditional update of another actor, and calls no task, which might be passed the version. It stops there, and is listed.
 
 **Cost** Such a task must be mended by hand, as before that fix.
 
-**Test** `SurvivingTaskTest#oneThatHoldsAVersionOfAnotherActorIsListed` fails in both ways without the fix.
+**Test** `SurvivingTaskTest#oneThatHoldsAVersionOfAnotherActorIsListed` fails in both ways without the fix. So did `#norDoesItPassThatVersionToAnotherTask`, after a first fix.

@@ -41,6 +41,7 @@ These are suspicions from reading, or places where nobody has looked.
 - A wiped founder whose fellow founders were all replaced, or that of a promoted guest.
 - 2,000 large senders on a node of 256 MiB drained at only 35 letters a second.
 - Any restore makes `restore-actor` refuse every trader of an earlier backup. An erasure that an heir inherits may overwrite a later one.
+- A task's run that stays in memory through a restore may still make an update with an `ifVersion` from before it.
 - Two presence leases of the last release with equal arguments become one, so `left` may run once for two `joined`.
 - `erase --backups`, `restore-actor --undelete`, and a loss before the next backup may delete the actor again. No backup has a node's record of its issuers' prefixes.
 - A checkout's `./tern node` also hosts the sample, so `tern upgrade` then refuses a build that lacks it.
@@ -803,6 +804,8 @@ P-1 to P-20 are the findings of [the check of the promises](../../tests/promises
 | C4102, C4103, C4106 | [C4101](C4101-a-watchs-check-was-an-ordinary-call.md) |
 | C4104 | [C4005](C4005-a-wait-through-a-pool-hung-the-java-client.md) |
 | C4105 | [C4009](C4009-a-changing-collection-made-a-call-invalid.md) |
+| O4301 | [O4103](O4103-a-finished-task-used-a-version-from-before-the-restore.md) |
+| O4302 | [C4005](C4005-a-wait-through-a-pool-hung-the-java-client.md) |
 | O4102 | [O4101](O4101-a-restore-finished-the-subtask-of-a-task-in-doubt.md) |
 | E2 | [L1](L1-long-journal-never-loads.md) |
 | M1 | [E4](E4-a-spin-in-a-stint-was-never-stopped.md) |

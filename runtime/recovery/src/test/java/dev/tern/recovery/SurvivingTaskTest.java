@@ -114,6 +114,18 @@ final class SurvivingTaskTest {
     assertThat(drill.cluster.count(HostStats.Event.TASK_STUCK)).isOne();
   }
 
+  @Test
+  void norDoesItPassThatVersionToAnotherTask() {
+    BackupFolder backup = drill.backUp(folder);
+    drill.region("south").destroy();
+    drill.call("east", CoinJarRef.Requests.haveEdited("ana", 7, "bo", 1));
+
+    restore(backup);
+
+    assertThat(tags("bo")).isEmpty();
+    assertThat(drill.cluster.count(HostStats.Event.TASK_STUCK)).isOne();
+  }
+
   /** It is called as a task calls it, which is in doubt now, and may have been undone. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

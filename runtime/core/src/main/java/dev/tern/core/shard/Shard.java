@@ -447,7 +447,7 @@ public final class Shard {
       witnesses.finishBatch(writes.size() > 0, sealedSequence + 1);
       // It may be lost without harm, so it needs no mark.
       lapses.unsaved().finishBatch();
-    } catch (RuntimeException e) {
+    } catch (RuntimeException | Error e) {
       // Otherwise the commit would never be sealed, for any shard of the lane.
       fail(e);
     }

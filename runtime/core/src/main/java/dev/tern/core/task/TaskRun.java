@@ -249,7 +249,7 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run {
 
   /** A restore takes versions back, and they are then used again for other states. */
   private boolean mayHoldUndoneVersion(TaskCall call) {
-    return call.holdsOthersVersion && log.predatesRestore(0);
+    return (call.holdsOthersVersion || call.callsTask) && log.predatesRestore(0);
   }
 
   private void asked(TaskCall call) {

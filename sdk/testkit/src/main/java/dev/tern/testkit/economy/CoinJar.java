@@ -55,6 +55,14 @@ public class CoinJar {
   }
 
   @Task
+  public static CompletableFuture<Void> haveEdited(
+      TaskContext context, int tag, String of, long seen) {
+    return CoinJarRef.of(context, "cy")
+        .note(tag)
+        .thenCompose(_ -> CoinJarRef.of(context, "cy").edit(tag, of, seen));
+  }
+
+  @Task
   public static CompletableFuture<Void> donate(TaskContext context, int tag, String board) {
     return CoinJarRef.of(context, context.key())
         .note(-tag)
