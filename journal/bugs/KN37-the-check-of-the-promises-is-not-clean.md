@@ -4,8 +4,8 @@
 
 **Found by** That check.
 
-**Showed** No whole run has been clean since run 12. [Run 15](../../tests/promises/RESULTS.md) had 22 of 30 scenarios, and broke R5.a and R37 with 8 refusals, and R5.d with one update that was rejected as lost. A whole run on `77c1a9ed` broke R5.d and R14.
+**Showed** No whole run has been clean since run 12. [Run 18](../../tests/promises/RESULTS.md) had all 30 scenarios, and broke two lines of service: R38 in `large`, and R60 in `upgrade`. No line about lost data or a wrong answer broke.
 
-**Left to try** Mend KN24, KN25, M12 and P-670, and run it whole.
+**Left to try** Mend [P-19](P-19-large-actors-are-seen-late.md) and [P-17](P-17-standbys-make-a-task-run-out-of-time.md).
 
 **Test** `./tern promises`.

@@ -52,6 +52,7 @@ These are suspicions from reading, or places where nobody has looked.
 
 ### Not run
 
+- The check of the promises last ran whole on `ebe7ffed`. Three small changes came after it: O4301, O4302, and an `Error` in M3's guard. Nobody but their author has read those.
 - The whole audit and the whole of `./tern mutate`, on any code since `77c1a9ed`. No planted bug covers `ToldFailures`.
 - The scripts of the 90 bugs that were found in `77c1a9ed` last ran on `79881dd9`, with their controls left out. None showed its bug. Those that promote a region, and those of K901 and X909, were given the options, rules and names that CHANGELOG.md now asks for, which nobody else has checked. R908's and E911's could not tell.
 - These fixes were only read by someone else, and not attacked on real processes: R901, R904, R906, R908 to R911, R1101 to R1105, O904, O906, O912 to O914, O1002, O1006, D906 to D909, D911, C901, V1002, X901, X903, X906, M902, M903, A902, C1005, K901, K904, KN20, M121, U909, U2012, E905, E1109, V2001 to V2003, WD4, WD8, WD11, WD12, KN7, O2002, O2003, X902, X905, A903 and K221. The standbys' succession had one run.
