@@ -74,3 +74,29 @@ awk '/^(duration_s|at_s|for_s|recover_s) = /{$3=int(($3+1)/2)} 1' workloads/peak
 The median confirmation rose from 0.28 to 0.52 s, and memory from 31 to 36 GiB. The median call stayed between 9 and 10 ms.
 In the new commit's first run, 28 calls outside the faults were refused as `OVERLOADED`.
 The bench put 82% and 98% of the late calls of its two bad runs down to slow syncs. In the second, the control missed the same windows. All nodes share one machine's disk, and we did not test whether the standbys' writes slowed it.
+
+## With standbys off, at a quarter of the length
+
+`6f1b3e65` took turns with `77c1a9ed` on 32 AMD EPYC cores, with standbys off in both, as they are by default in the release.
+There was no time for the half-length peak, so these runs were half as large and half as long, with no AOT cache. Their figures cannot be compared with the last table's.
+
+```sh
+awk '/^(duration_s|at_s|for_s|recover_s) = /{$3=int(($3+3)/4)} 1' workloads/peak.toml > peak.toml
+./tern bench peak.toml --scale 0.05 --untrained --set standby.at_founding=false
+```
+
+| commit | CPU-seconds waited for the hypervisor | calls a CPU-second | rules missed | windows missed, of 285 | calls failed in each fault | longest wait in each, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| `77c1a9ed` | 352 | 3,343 | 6 to 9 | 35 | 30,067, 0, 0 | 11.47, 1.44, 1.42 |
+| `6f1b3e65` | 97 | 3,322 | 7 | 4 | 0, 0, 0 | 0.84, 1.31, 1.34 |
+| `77c1a9ed` | 442 | 3,460 | 7 | 14 | 0, 0, 0 | 0.82, 1.29, 1.32 |
+| `6f1b3e65` | 123 | 3,523 | 7 | 24 | 0, 0, 0 | 0.90, 1.38, 1.31 |
+| `77c1a9ed` | 173 | 3,430 | 7 | 2 | 0, 0, 0 | 0.82, 1.52, 1.29 |
+| `6f1b3e65` | 52 | 3,587 | 7 | 4 | 0, 0, 0 | 0.83, 1.40, 1.33 |
+
+**Without standbys, the CPU is the same within the noise:** 284 µs a call against the release's 292, by the medians. The median call took 9.5 ms against 8.3. No run passed, and none broke a rule of safety.
+
+This suggests that standbys account for most of the 34% above, but does not prove it. Fixed costs and the JIT make a call more than twice as dear here, and the release's runs had the noisier cores, so a small cost would be hidden.
+The half-length peak has not been run on the new code with standbys off.
+
+In the release's first run, the node `frankfurt-1` exited by itself, and calls failed in that region's kill. Its log was not kept, so the cause is unknown.
