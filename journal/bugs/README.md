@@ -4,7 +4,7 @@ These are the bugs that were known in `675720e5` or `77c1a9ed`, and those that w
 Each page says how its bug showed, its cause, its fix and its test. [The known issues](../../README.md#known-issues) list those that are open,
 and [the results](../../docs/waits.md) say what the fixes cost.
 
-Of 690 bugs, 513 are fixed, 133 are partly fixed and 44 are open.
+Of 691 bugs, 513 are fixed, 133 are partly fixed and 45 are open.
 A bug counts as partly fixed if its page admits that any of it is left. The list is not complete: each area that was read closely gave more.
 
 A test class in the last column has a case that is marked `@ExpectedToFail` with the bug's id. `./tern bugs ID` runs [a script](../../tests/bugs/README.md) on real processes.
@@ -63,8 +63,8 @@ These are suspicions from reading, or places where nobody has looked.
 - Several later scripts can no longer tell, since Tern now refuses or waits where it answered wrongly: those of U2001, U2003, U2006, V2004 and O4001.
 - Many new tests were not seen to fail without their fixes: those of restores and erasures, `EarlierBuildTest`, `FollowIT`, `SocketPulseTest`, and most of the clients'.
 - No test opens a presence lease of disk format 6. `TernCallsFailing` and `TernCertificateExpiring` have not been evaluated by Prometheus.
-- The figures in `docs/results.md` are without standbys. The bench's players do not ping as often as the clients now do.
-- 1,500 fresh seeds passed on `0f1879dd`, and 400 of the kind `standbys` a little before. On earlier code, `--kind standbys --seed 358470403496` failed as T702 did, and was not traced.
+- The half-length peak has not run with standbys off; only a smaller one has. The figures in `docs/results.md` are without standbys. The bench's players do not ping as often as the clients now do.
+- Of 5,772 fresh seeds on `6ea3c47d`, one failed (T4001). 20,000 have not been run on one commit. On earlier code, `--kind standbys --seed 358470403496` failed as T702 did, and was not traced.
 - No whole run of the tests has used the runner's present sizes.
 - `OwnedActor` still has two jobs. `ShardMeta` and `OwnershipRecord` are over 550 lines too, and were not examined for a split.
 - Many pages give no cost for their fix. Only [the sum](../cost-of-format-7.md) was measured.
@@ -795,6 +795,7 @@ These are suspicions from reading, or places where nobody has looked.
 | [P4201](P4201-the-check-timed-a-receipt-from-another-ones-call.md) | The check timed a receipt from another receipt's call. | fixed |
 | [O4103](O4103-a-finished-task-used-a-version-from-before-the-restore.md) | A task that was finished after a restore used a version from before it. | fixed |
 | [P4101](P4101-repeats-choke-a-thin-link.md) | Repeated backlogs choke a thin link. | **open** |
+| [T4001](T4001-a-recovery-seed-misjudges-a-receipt.md) | A recovery seed fails on the receipt of a missing tentative update. | **open** |
 
 ## Other names of the same bugs
 
