@@ -10,4 +10,8 @@
 
 **Fix** It counts from the first call that was given that receipt. The limit is unchanged, and every receipt is still held to it.
 
+**Cost** None.
+
+**Checked by another** It is as strict: late receipts that were planted in a record still break R9. The self-test covers only an answer that names no receipt.
+
 **Test** The record of that run, judged again. The self-test's late receipt still breaks R9.

@@ -66,7 +66,9 @@ These are suspicions from reading, or places where nobody has looked.
 - The half-length peak has not run with standbys off; only a smaller one has. The figures in `docs/results.md` are without standbys. The bench's players do not ping as often as the clients now do.
 - Of 5,772 fresh seeds on `6ea3c47d`, one failed (T4001). 20,000 have not been run on one commit. On earlier code, `--kind standbys --seed 358470403496` failed as T702 did, and was not traced.
 - No whole run of the tests has used the runner's present sizes.
-- `OwnedActor` still has two jobs. `ShardMeta` and `OwnershipRecord` are over 550 lines too, and were not examined for a split.
+- `OwnedActor` still has two jobs: an actor's state, and its queue of calls. `ShardMeta` is over 550 lines too, and holds several kinds of a shard's own rows. Neither has been split.
+- The tests of C4006, KN39 and O4202 were not seen to fail without their fixes. C3004 and E3104 are told on other bugs' pages.
+- One promise gained an exception: a restore drops even keyed calls' results if their sequencer owed over 32 MiB (O4004). Such a restore could fail before.
 - Many pages give no cost for their fix. Only [the sum](../cost-of-format-7.md) was measured.
 - Two promises are narrower than they were: a locked trader can hold up its shard's feed (D903), and there is no way back across a dropped field (U2001).
 - These open bugs have no case that is expected to fail. O4001, KN11, KN12, KN14, KN32 and KN33 say why on their pages. M5, E153, L1 and D160 did not show in a test. P-19, KN19 to KN21, KN26, KN29, KN30, KN34, KN39, X4, X15, KN13, S880 and KN17 need real cores or heaps. Nor have the gaps in the checks one.
