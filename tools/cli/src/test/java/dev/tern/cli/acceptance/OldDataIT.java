@@ -56,7 +56,7 @@ final class OldDataIT {
   }
 
   @ParameterizedTest
-  @CsvSource({"3, 9300", "4, 9400", "5, 9500", "6, 9700"})
+  @CsvSource({"3, 9300", "4, 9400", "5, 9500", "6, 9700", "7, 9800"})
   void disksOpenWithAllThatWasConfirmedOrStillDue(int format, int port) throws Exception {
     putBackDisks("format-" + format, 2, port);
     cluster.run("up");
@@ -101,7 +101,7 @@ final class OldDataIT {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"format-4", "format-5", "format-6", "accepted-loss"})
+  @ValueSource(strings = {"format-4", "format-5", "format-6", "format-7", "accepted-loss"})
   void aBackupIsRestoredWhole(String name) throws Exception {
     unpack(name);
 
