@@ -3,7 +3,7 @@ package dev.tern.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.spi.Answer;
-import dev.tern.core.Catalog;
+import dev.tern.core.schema.Catalog;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.market.Books.Fate;
 import dev.tern.testkit.market.Books.Gift;

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Output;
-import dev.tern.core.Catalog;
+import dev.tern.core.schema.Catalog;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.market.Books.Fate;
 import dev.tern.testkit.market.Books.Gift;

@@ -4,7 +4,7 @@ import dev.tern.api.Interceptor;
 import dev.tern.api.Services;
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.codec.CompoundCodec;
-import dev.tern.core.Catalog;
+import dev.tern.core.schema.Catalog;
 import dev.tern.core.schema.Schema;
 import dev.tern.core.schema.SchemaHistory;
 import dev.tern.server.config.BadConfig;

@@ -2,7 +2,7 @@ package dev.tern.server;
 
 import dev.tern.server.config.NodeConfig;
 import dev.tern.store.raft.StoreNode;
-import dev.tern.store.raft.StoreSettings;
+import dev.tern.store.raft.config.StoreSettings;
 import dev.tern.store.raft.identity.ShardDatabase;
 import dev.tern.transport.Endpoint;
 import dev.tern.transport.Transport;

@@ -3,7 +3,7 @@ package dev.tern.server;
 import dev.tern.server.config.BadConfig;
 import dev.tern.server.config.NodeConfig;
 import dev.tern.store.raft.StoreNode;
-import dev.tern.store.raft.StoreSettings.Node;
+import dev.tern.store.raft.config.StoreSettings.Node;
 import dev.tern.store.raft.group.log.DurableFolders;
 import dev.tern.store.raft.identity.IdentityAgent;
 import dev.tern.store.raft.identity.StoreIdentity;

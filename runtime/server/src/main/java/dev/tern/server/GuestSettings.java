@@ -6,7 +6,7 @@ import dev.tern.server.config.HostConfig;
 import dev.tern.server.config.NetworkConfig;
 import dev.tern.server.config.NodeConfig;
 import dev.tern.server.config.StoreConfig;
-import dev.tern.store.raft.StoreSettings.Node;
+import dev.tern.store.raft.config.StoreSettings.Node;
 import dev.tern.store.raft.identity.StoreIdentity;
 import dev.tern.store.raft.wire.GuestId;
 import java.nio.file.Path;

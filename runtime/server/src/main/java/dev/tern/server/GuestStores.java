@@ -7,7 +7,7 @@ import dev.tern.core.port.Address;
 import dev.tern.server.config.NodeConfig;
 import dev.tern.server.sight.PurgeBroadcast.PurgeOrder;
 import dev.tern.store.raft.StoreNode;
-import dev.tern.store.raft.StoreSettings;
+import dev.tern.store.raft.config.StoreSettings;
 import dev.tern.store.raft.group.ReplicaHealth;
 import dev.tern.store.raft.group.log.DurableFolders;
 import dev.tern.store.raft.node.ReplicaPurge.PurgeProgress;

@@ -1,19 +1,19 @@
 package dev.tern.server;
 
-import dev.tern.core.Catalog;
 import dev.tern.core.cluster.Membership;
 import dev.tern.core.cluster.MembershipSettings;
 import dev.tern.core.cluster.NodeBuild;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.host.Host;
 import dev.tern.core.host.HostSettings;
+import dev.tern.core.schema.Catalog;
 import dev.tern.core.store.Store;
 import dev.tern.server.config.NodeConfig;
 import dev.tern.server.http.Gateway;
 import dev.tern.server.sight.MetricsHistory;
 import dev.tern.server.sight.SpanSender;
 import dev.tern.store.raft.StoreAdapters;
-import dev.tern.store.raft.StoreSettings;
+import dev.tern.store.raft.config.StoreSettings;
 import dev.tern.store.raft.identity.IdentityAgent;
 import dev.tern.transport.Endpoint;
 import java.util.concurrent.CompletableFuture;

@@ -1,6 +1,5 @@
 package dev.tern.server;
 
-import dev.tern.core.Catalog;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.caller.Caller;
 import dev.tern.core.caller.CallerSettings;
@@ -9,6 +8,7 @@ import dev.tern.core.cluster.RemoteRoutes;
 import dev.tern.core.cluster.Routes;
 import dev.tern.core.port.Protocol;
 import dev.tern.core.quarantine.StuckRunReporter;
+import dev.tern.core.schema.Catalog;
 import dev.tern.server.config.BadConfig;
 import dev.tern.server.config.NodeConfig;
 import dev.tern.server.config.NodeConfig.Role;
@@ -17,7 +17,7 @@ import dev.tern.server.http.Gateway;
 import dev.tern.server.rehearsal.Rehearsals;
 import dev.tern.server.sight.StallMonitor;
 import dev.tern.store.raft.StoreNode;
-import dev.tern.store.raft.StoreSettings;
+import dev.tern.store.raft.config.StoreSettings;
 import dev.tern.store.raft.group.ReplicaHealth;
 import dev.tern.store.raft.identity.IdentityAgent;
 import dev.tern.store.raft.identity.IdentityMismatch;

@@ -2,7 +2,7 @@ package dev.tern.server;
 
 import ch.qos.logback.classic.LoggerContext;
 import dev.tern.api.spi.ActorType;
-import dev.tern.core.Catalog;
+import dev.tern.core.schema.Catalog;
 import dev.tern.server.config.BadConfig;
 import dev.tern.server.config.ConfigFile;
 import dev.tern.server.config.NodeConfig;

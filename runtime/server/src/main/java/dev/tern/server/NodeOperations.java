@@ -1,12 +1,12 @@
 package dev.tern.server;
 
-import dev.tern.core.Catalog;
 import dev.tern.core.Limits;
 import dev.tern.core.cluster.MembershipStatus;
 import dev.tern.core.cluster.RemoteRoutes;
 import dev.tern.core.cluster.Routes;
 import dev.tern.core.effects.DeadLetterOrder;
 import dev.tern.core.port.Address;
+import dev.tern.core.schema.Catalog;
 import dev.tern.server.config.NodeConfig;
 import dev.tern.server.http.Gateway;
 import dev.tern.server.http.OperatorApi;

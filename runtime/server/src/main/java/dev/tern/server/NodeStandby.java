@@ -5,7 +5,7 @@ import dev.tern.core.directory.Topology;
 import dev.tern.server.config.NodeConfig;
 import dev.tern.server.http.Gateway;
 import dev.tern.store.raft.StoreNode;
-import dev.tern.store.raft.StoreSettings;
+import dev.tern.store.raft.config.StoreSettings;
 import dev.tern.store.raft.standby.StandbyAgent;
 import dev.tern.transport.Endpoint;
 import dev.tern.transport.Transport;

@@ -6,7 +6,7 @@ import dev.tern.server.config.BadConfig;
 import dev.tern.server.config.NodeConfig;
 import dev.tern.store.postgres.PostgresDatabase;
 import dev.tern.store.postgres.StoppedDatabase;
-import dev.tern.store.raft.StoreSettings;
+import dev.tern.store.raft.config.StoreSettings;
 import dev.tern.store.raft.identity.StoreIdentity;
 import dev.tern.store.raft.node.StoppedReplicas;
 import dev.tern.store.raft.wire.GuestId;

@@ -7,7 +7,7 @@ import dev.tern.server.config.NodeConfig;
 import dev.tern.store.postgres.PostgresDatabase;
 import dev.tern.store.postgres.PostgresStore;
 import dev.tern.store.raft.StoreAdapters;
-import dev.tern.store.raft.StoreSettings;
+import dev.tern.store.raft.config.StoreSettings;
 import dev.tern.store.raft.identity.IdentityAgent;
 import dev.tern.store.raft.identity.ShardDatabase;
 import dev.tern.store.raft.identity.StoreIdentity;

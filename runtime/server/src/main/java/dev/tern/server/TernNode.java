@@ -1,8 +1,8 @@
 package dev.tern.server;
 
 import dev.tern.api.spi.ActorType;
-import dev.tern.core.Catalog;
 import dev.tern.core.port.Address;
+import dev.tern.core.schema.Catalog;
 import dev.tern.server.config.BadConfig;
 import dev.tern.server.config.NetworkConfig;
 import dev.tern.server.config.NodeConfig;

@@ -2,8 +2,8 @@ package dev.tern.transport;
 
 import dev.tern.api.Invalid;
 import dev.tern.api.spi.Malformed;
-import dev.tern.core.access.Role;
 import dev.tern.core.access.VerifiedToken;
+import dev.tern.core.call.Role;
 import dev.tern.transport.Handshake.Hello;
 import io.netty.channel.Channel;
 import java.util.function.Consumer;

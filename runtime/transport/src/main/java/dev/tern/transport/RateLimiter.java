@@ -1,8 +1,8 @@
 package dev.tern.transport;
 
 import dev.tern.api.Identity;
-import dev.tern.core.access.Role;
 import dev.tern.core.call.ClientUpkeep;
+import dev.tern.core.call.Role;
 import io.netty.channel.Channel;
 import java.net.InetSocketAddress;
 import java.time.Duration;

@@ -3,11 +3,11 @@ package dev.tern.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.spi.Output;
-import dev.tern.core.Catalog;
 import dev.tern.core.access.AccessPolicy;
 import dev.tern.core.access.VerifiedToken;
 import dev.tern.core.port.Message;
 import dev.tern.core.port.Protocol;
+import dev.tern.core.schema.Catalog;
 import dev.tern.transport.ConnectionLimiter.Client;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;

@@ -3,9 +3,9 @@ package dev.tern.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import dev.tern.core.Catalog;
 import dev.tern.core.access.AccessPolicy;
 import dev.tern.core.port.Address;
+import dev.tern.core.schema.Catalog;
 import io.netty.channel.epoll.Epoll;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;

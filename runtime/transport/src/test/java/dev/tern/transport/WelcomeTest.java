@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.Identity;
 import dev.tern.api.spi.Output;
-import dev.tern.core.Catalog;
 import dev.tern.core.access.AccessPolicy;
 import dev.tern.core.access.VerifiedToken;
 import dev.tern.core.port.Message;
 import dev.tern.core.port.Protocol;
+import dev.tern.core.schema.Catalog;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

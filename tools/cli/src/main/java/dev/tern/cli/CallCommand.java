@@ -8,7 +8,7 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.TextNode;
 import dev.tern.api.Identity;
-import dev.tern.core.access.Role;
+import dev.tern.core.call.Role;
 import dev.tern.local.Credentials;
 import dev.tern.local.LocalCluster;
 import dev.tern.local.LocalClusterException;

@@ -4,10 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tern.api.spi.ActorType;
 import dev.tern.core.ActorId;
-import dev.tern.core.Catalog;
 import dev.tern.core.Limits;
 import dev.tern.core.data.ScanRange;
 import dev.tern.core.data.StateReader;
+import dev.tern.core.schema.Catalog;
 import dev.tern.local.LocalClusterException;
 import dev.tern.recovery.BackupFolder;
 import dev.tern.recovery.BackupManifest;

@@ -2,7 +2,7 @@ package dev.tern.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.tern.core.access.Role;
+import dev.tern.core.call.Role;
 import dev.tern.local.LocalCluster;
 import dev.tern.local.LocalClusterException;
 import java.net.URI;

@@ -1,7 +1,7 @@
 package dev.tern.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.tern.core.access.Role;
+import dev.tern.core.call.Role;
 import dev.tern.local.LocalCluster;
 import dev.tern.local.LocalClusterException;
 import dev.tern.local.NodeState;

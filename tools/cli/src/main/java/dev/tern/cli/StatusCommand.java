@@ -1,6 +1,6 @@
 package dev.tern.cli;
 
-import dev.tern.core.access.Role;
+import dev.tern.core.call.Role;
 import dev.tern.local.Cut;
 import dev.tern.local.LocalCluster;
 import dev.tern.local.LocalClusterException;

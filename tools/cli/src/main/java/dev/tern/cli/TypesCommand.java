@@ -3,7 +3,7 @@ package dev.tern.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tern.cli.project.Project;
-import dev.tern.core.Catalog;
+import dev.tern.core.schema.Catalog;
 import dev.tern.lanternfall.Player;
 import dev.tern.local.ClusterSpec;
 import dev.tern.server.AppScanner;

@@ -8,6 +8,7 @@ import dev.tern.local.ClusterSpec;
 import dev.tern.local.Credentials;
 import dev.tern.local.LocalCluster;
 import dev.tern.local.LocalClusterException;
+import dev.tern.local.MachineResources;
 import dev.tern.recovery.Restore;
 import dev.tern.server.AppScanner;
 import dev.tern.server.config.BadConfig;

@@ -1,6 +1,6 @@
 package dev.tern.cli;
 
-import dev.tern.core.access.Role;
+import dev.tern.core.call.Role;
 import dev.tern.local.LocalCluster;
 import java.time.Duration;
 import java.util.List;

@@ -20,7 +20,6 @@ import com.tngtech.archunit.core.importer.ImportOption;
 import com.tngtech.archunit.library.dependencies.SliceAssignment;
 import com.tngtech.archunit.library.dependencies.SliceIdentifier;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -42,32 +41,8 @@ class LayeringTest {
           List.of("codegen"),
           List.of("api"));
 
-  /**
-   * Each set is a cycle of packages that is yet to be cut, but for the API's, which is meant. No
-   * package may be added.
-   */
-  private static final List<Set<String>> KNOWN_CYCLES =
-      List.of(
-          Set.of("api", "api.spi", "api.spi.codec"),
-          Set.of("cli", "cli.demo"),
-          Set.of("core", "core.schema"),
-          Set.of(
-              "core.access",
-              "core.activation",
-              "core.call",
-              "core.caller",
-              "core.copy",
-              "core.effects",
-              "core.link",
-              "core.ownership",
-              "core.quarantine",
-              "core.sequencer",
-              "core.shard",
-              "core.sight",
-              "core.state",
-              "core.watch",
-              "core.witness"),
-          Set.of("store.raft", "store.raft.identity", "store.raft.node", "store.raft.placement"));
+  /** The one cycle that is meant: the API, and what its generated code calls. */
+  private static final Set<String> API = Set.of("api", "api.spi", "api.spi.codec");
 
   /** Calls whose outcome the simulator's seed would not decide, as {@code Class.method/arity}. */
   private static final Pattern UNREPEATABLE =
@@ -118,8 +93,8 @@ class LayeringTest {
   }
 
   @Test
-  void packagesFormNoNewCycle() {
-    slices().assignedFrom(new PackageOrKnownCycle()).should().beFreeOfCycles().check(TERN);
+  void packagesFormNoCycle() {
+    slices().assignedFrom(new PackageOrApi()).should().beFreeOfCycles().check(TERN);
   }
 
   @Test
@@ -192,19 +167,14 @@ class LayeringTest {
         .toArray(String[]::new);
   }
 
-  private static final class PackageOrKnownCycle implements SliceAssignment {
+  private static final class PackageOrApi implements SliceAssignment {
     @Override
     public SliceIdentifier getIdentifierOf(JavaClass type) {
       if (!type.getPackageName().startsWith("dev.tern.")) {
         return SliceIdentifier.ignore();
       }
       String name = type.getPackageName().substring("dev.tern.".length());
-      return SliceIdentifier.of(
-          KNOWN_CYCLES.stream()
-              .filter(cycle -> cycle.contains(name))
-              .map(cycle -> Collections.min(cycle) + " and its known cycle")
-              .findFirst()
-              .orElse(name));
+      return SliceIdentifier.of(API.contains(name) ? "api" : name);
     }
 
     @Override

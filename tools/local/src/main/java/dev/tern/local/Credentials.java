@@ -2,7 +2,7 @@ package dev.tern.local;
 
 import dev.tern.api.Identity;
 import dev.tern.client.TernClient;
-import dev.tern.core.access.Role;
+import dev.tern.core.call.Role;
 import dev.tern.server.security.CertificateAuthority;
 import dev.tern.server.security.TokenIssuer;
 import java.io.IOException;

@@ -2,7 +2,7 @@ package dev.tern.local;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import dev.tern.core.access.Role;
+import dev.tern.core.call.Role;
 import dev.tern.core.directory.Standby;
 import dev.tern.server.sight.ClusterOverview;
 import dev.tern.server.sight.StandbySummary;

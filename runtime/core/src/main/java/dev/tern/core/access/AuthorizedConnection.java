@@ -16,6 +16,9 @@ import dev.tern.core.call.CallMessage.Await;
 import dev.tern.core.call.CallMessage.Call;
 import dev.tern.core.call.CallMessage.Inquiry;
 import dev.tern.core.call.CallMessage.Track;
+import dev.tern.core.call.CallerNames;
+import dev.tern.core.call.CallerPeer;
+import dev.tern.core.call.Role;
 import dev.tern.core.call.StreamPosition;
 import dev.tern.core.call.WatchKey;
 import dev.tern.core.cluster.RemoteRoutes;
@@ -24,7 +27,6 @@ import dev.tern.core.port.Loop;
 import dev.tern.core.port.Message;
 import dev.tern.core.port.Peer;
 import dev.tern.core.port.Protocol;
-import dev.tern.core.quarantine.CallerNames;
 import dev.tern.core.state.StateRestore;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
@@ -36,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  * One client's connection to one loop. It screens what the client sends, and stands for the client
  * towards the loop's receivers, which therefore know nothing of clients.
  */
-public final class AuthorizedConnection implements Peer {
+public final class AuthorizedConnection implements CallerPeer {
   /** A verdict for an id that was forgotten is dropped, and the client asks for it in a while. */
   private static final int IDS_KEPT = 4096;
 
@@ -79,6 +81,7 @@ public final class AuthorizedConnection implements Peer {
   }
 
   /** The token's subject, or with none, the client that numbered the call. */
+  @Override
   public String callerOf(CallMessage.Call call) {
     if (!scope.isShared()) {
       return CallerNames.of(pass.identity());

@@ -5,6 +5,7 @@ import dev.tern.api.Invocation;
 import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.codec.PlainValues;
+import dev.tern.core.call.Role;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

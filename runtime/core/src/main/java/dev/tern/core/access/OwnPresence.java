@@ -7,6 +7,7 @@ import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.codec.Shape;
+import dev.tern.core.call.Role;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

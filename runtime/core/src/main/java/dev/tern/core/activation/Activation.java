@@ -60,7 +60,7 @@ public abstract class Activation implements PendingWork.Chore {
   private record Deferred(Runnable turn, Runnable ifDamaged) {}
 
   protected final Shard shard;
-  protected final HostContext site;
+  protected final HostContext host;
   protected final ActorType<?> type;
   protected final ActorId id;
   private final Activations<?> among;
@@ -96,7 +96,7 @@ public abstract class Activation implements PendingWork.Chore {
   protected Activation(Activations<?> among, ActorType<?> type, ActorId id) {
     this.among = among;
     this.shard = among.shard();
-    this.site = shard.site();
+    this.host = shard.host();
     this.type = type;
     this.id = id;
   }
@@ -163,7 +163,7 @@ public abstract class Activation implements PendingWork.Chore {
 
   /** The part of {@link #discard} that is due when it goes to rest too. */
   protected void leave() {
-    site.lingering().take(-lingeringBytes);
+    host.lingering().take(-lingeringBytes);
     if (postponed != null) {
       postponed.cancel();
     }
@@ -376,7 +376,7 @@ public abstract class Activation implements PendingWork.Chore {
       return;
     }
     phase = Phase.LOADING;
-    site.stats().add(HostStats.Event.ACTOR_LOADED);
+    host.stats().add(HostStats.Event.ACTOR_LOADED);
     shard.read(StoreKeys.image(among.role(), id), place, this::take);
   }
 
@@ -466,7 +466,7 @@ public abstract class Activation implements PendingWork.Chore {
       load(CallAttempt.NO_PLACE);
     } else if (phase == Phase.UNLOADED && !awaitsWake) {
       awaitsWake = true;
-      site.wakes()
+      host.wakes()
           .add(
               shard,
               wake -> {
@@ -492,13 +492,13 @@ public abstract class Activation implements PendingWork.Chore {
       if (enlisted || !patient()) {
         enlist();
       } else if (postponed == null) {
-        postponed = site.chores().addLater(this);
+        postponed = host.chores().addLater(this);
       }
     } else if (pins == 0 && lingeringBytes == 0) {
       if (image.state().length + image.header().length > LARGE_BYTES
-          && !site.lingering().exceeded()) {
+          && !host.lingering().exceeded()) {
         lingeringBytes = image.state().length + image.header().length;
-        site.lingering().take(lingeringBytes);
+        host.lingering().take(lingeringBytes);
         enlist();
       } else {
         rest();
@@ -510,7 +510,7 @@ public abstract class Activation implements PendingWork.Chore {
     if (!enlisted) {
       enlisted = true;
       if (postponed == null || postponed.cancel()) {
-        site.chores().add(this);
+        host.chores().add(this);
       }
     }
   }

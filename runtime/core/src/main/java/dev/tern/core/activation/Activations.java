@@ -44,7 +44,7 @@ public final class Activations<A extends Activation> {
     this.shard = shard;
     this.role = role;
     this.factory = factory;
-    this.resting = new IdleActorIndex(shard.site().resting(), shard.site().scratch());
+    this.resting = new IdleActorIndex(shard.host().resting(), shard.host().scratch());
   }
 
   /** The actor's activation. Follow with {@link Activation#submit}, which lets it rest again. */
@@ -89,7 +89,7 @@ public final class Activations<A extends Activation> {
     save.older = saving;
     saving = save;
     savingCount++;
-    PendingWork.Postponed overdue = shard.site().chores().addLater(_ -> wakeIfSaving(save));
+    PendingWork.Postponed overdue = shard.host().chores().addLater(_ -> wakeIfSaving(save));
     shard.afterCommit(
         () -> {
           overdue.cancel();
@@ -104,7 +104,7 @@ public final class Activations<A extends Activation> {
    * Activates an actor that has entries in the outbox. It is loaded when called, or in its turn.
    */
   public void resume(ActorType<?> type, ActorId actor) {
-    shard.site().stats().add(HostStats.Event.OUTBOX_RESUMED);
+    shard.host().stats().add(HostStats.Event.OUTBOX_RESUMED);
     if (role == StoreKeys.Role.COPY) {
       addDormant(type, actor, WakeConditions.INHERITED);
     } else {
@@ -148,13 +148,13 @@ public final class Activations<A extends Activation> {
   /** Whether a copy is dormant, and a message that will be repeated should leave it so. */
   public boolean staysDormant(ActorId actor) {
     return dormant.get(actor) instanceof DormantCopy it
-        && (it.cutOff() || shard.site().copyMemory().refusalToLoad(true) != null);
+        && (it.cutOff() || shard.host().copyMemory().refusalToLoad(true) != null);
   }
 
   /** The same, for a push. Its sequencer may have moved since, from a region that is cut off. */
   public boolean staysDormant(ActorId actor, int pushingRegion) {
     return dormant.containsKey(actor)
-        && (!shard.reaches(pushingRegion) || shard.site().copyMemory().refusalToLoad(true) != null);
+        && (!shard.reaches(pushingRegion) || shard.host().copyMemory().refusalToLoad(true) != null);
   }
 
   /** Whether a dormant copy may have updates that await their verdicts. */
@@ -188,13 +188,13 @@ public final class Activations<A extends Activation> {
       return false;
     }
     resting.evictOne();
-    shard.site().stats().add(HostStats.Event.ACTOR_EVICTED);
+    shard.host().stats().add(HostStats.Event.ACTOR_EVICTED);
     return true;
   }
 
   public void evictIdle(long idleS) {
     shard
-        .site()
+        .host()
         .stats()
         .add(HostStats.Event.ACTOR_EVICTED, resting.evictUnusedSince(shard.clockS() - idleS));
   }
@@ -215,19 +215,19 @@ public final class Activations<A extends Activation> {
   /** Adds an actor's next image to the open batch, and returns it. */
   StoredState write(
       ActorId actor, StoredState before, byte[] header, byte[] state, byte @Nullable [] change) {
-    Output value = shard.site().scratch().truncate(0);
+    Output value = shard.host().scratch().truncate(0);
     StoredState image =
         (shard.tapped() ? StoredState.ABSENT : before).next(header, state, change, value);
     boolean whole = image.tailLength() == 0;
     shard
-        .site()
+        .host()
         .stats()
         .add(whole ? HostStats.Event.SNAPSHOT_WRITTEN : HostStats.Event.DELTA_WRITTEN);
     byte[] key = StoreKeys.image(role, actor);
     if (whole && shard.staged().holds(state)) {
       // A snapshot ends in its state.
       shard.write(Commit.Operation.PUT_STAGED, key, value.array(), value.size() - state.length);
-      shard.site().stats().add(HostStats.Event.SNAPSHOT_STAGED);
+      shard.host().stats().add(HostStats.Event.SNAPSHOT_STAGED);
     } else {
       shard.write(
           whole ? Commit.Operation.PUT : Commit.Operation.APPEND, key, value.array(), value.size());
@@ -242,14 +242,14 @@ public final class Activations<A extends Activation> {
   /** Any image of it that rests may be an old one. It is replaced before it is next used. */
   void fallDormant(Activation activation, WakeConditions terms) {
     rest(activation, null);
-    shard.site().stats().add(HostStats.Event.COPY_FELL_DORMANT);
+    shard.host().stats().add(HostStats.Event.COPY_FELL_DORMANT);
     addDormant(activation.type, activation.id, terms);
   }
 
   private void addDormant(ActorType<?> type, ActorId actor, WakeConditions terms) {
     DormantCopy added = new DormantCopy(this, type, actor, terms);
     Check.that(dormant.put(actor, added) == null, "a copy fell dormant twice");
-    shard.site().copyMemory().add(added);
+    shard.host().copyMemory().add(added);
   }
 
   /**

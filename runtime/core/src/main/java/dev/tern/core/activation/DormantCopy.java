@@ -54,12 +54,12 @@ final class DormantCopy implements CopyMemory.Sleeper {
   boolean cutOff() {
     Shard shard = among.shard();
     return terms.region() != 0
-        && !shard.reaches(shard.site().cluster().topology().successor(terms.region()));
+        && !shard.reaches(shard.host().cluster().topology().successor(terms.region()));
   }
 
   @Override
   public void wake() {
-    wokenAtMs = among.shard().site().loop().millis();
+    wokenAtMs = among.shard().host().loop().millis();
     among.shard().run(this::load);
   }
 
@@ -74,7 +74,7 @@ final class DormantCopy implements CopyMemory.Sleeper {
   }
 
   private void count(int sign) {
-    among.shard().site().copyMemory().names().take(sign * (long) (OVERHEAD_BYTES + id.keyBytes()));
-    among.shard().site().stats().addBacklog(sign * Math.max(0, terms.updates()));
+    among.shard().host().copyMemory().names().take(sign * (long) (OVERHEAD_BYTES + id.keyBytes()));
+    among.shard().host().stats().addBacklog(sign * Math.max(0, terms.updates()));
   }
 }

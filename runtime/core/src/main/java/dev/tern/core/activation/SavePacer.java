@@ -40,14 +40,14 @@ public final class SavePacer {
 
   /** Whether a save that was asked for now would have to wait. */
   public boolean paused() {
-    return owner.site.loop().millis() < notBeforeMs;
+    return owner.host.loop().millis() < notBeforeMs;
   }
 
   private void advance() {
     if (saving || !wanted) {
       return;
     }
-    long nowMs = owner.site.loop().millis();
+    long nowMs = owner.host.loop().millis();
     if (nowMs >= notBeforeMs) {
       saving = true;
       owner.shard.beforeCommit(owner.pinned(this::save));
@@ -68,7 +68,7 @@ public final class SavePacer {
       return;
     }
     wanted = false;
-    putOff(owner.site.loop().millis() + save.getAsInt());
+    putOff(owner.host.loop().millis() + save.getAsInt());
     owner.shard.afterCommit(owner.pinned(this::saved));
   }
 

@@ -6,7 +6,6 @@ import dev.tern.api.spi.Output;
 import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
-import dev.tern.core.quarantine.CallerNames;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 

@@ -106,31 +106,31 @@ final class NumberedUpdates {
       SendOrder.@Nullable Place place,
       int maxSpan,
       Consumer<Answer> listener) {
-    Lane lane = lanes.get(actor);
-    if (lane == null) {
+    Lane pipeline = lanes.get(actor);
+    if (pipeline == null) {
       long remembered = nextNumbers.removeLong(actor);
-      lane = new Lane(actor, remembered != 0 ? remembered : highestIssued + 1);
-      lanes.put(actor, lane);
-    } else if (lane.window.span() >= maxSpan) {
+      pipeline = new Lane(actor, remembered != 0 ? remembered : highestIssued + 1);
+      lanes.put(actor, pipeline);
+    } else if (pipeline.window.span() >= maxSpan) {
       return false;
     }
-    long number = lane.window.next();
+    long number = pipeline.window.next();
     highestIssued = Math.max(highestIssued, number);
-    Update update = new Update(lane, request, CallId.numbered(client, number), listener);
+    Update update = new Update(pipeline, request, CallId.numbered(client, number), listener);
     update.place = place;
-    lane.window.add(update);
+    pipeline.window.add(update);
     if (request.method().kind() == ActorMethod.Kind.TASK
         && request.method().type().instances() == Instances.MULTI) {
-      lane.tasks.add(number);
+      pipeline.tasks.add(number);
     }
     courier.open(update);
     return true;
   }
 
   void receive(CallMessage.Verdict verdict) {
-    Lane lane = lanes.get(verdict.actor());
-    if (lane != null) {
-      lane.decide(verdict.id().sequence(), verdict.answer());
+    Lane pipeline = lanes.get(verdict.actor());
+    if (pipeline != null) {
+      pipeline.decide(verdict.id().sequence(), verdict.answer());
     }
   }
 
@@ -152,26 +152,27 @@ final class NumberedUpdates {
       read(unread.remove());
     }
     abandoned = true;
-    for (Lane lane : new ArrayList<>(tracked)) {
-      for (long number = lane.window.first(); number <= lane.highestTentative; number++) {
-        lane.decide(number, answer);
+    for (Lane pipeline : new ArrayList<>(tracked)) {
+      for (long number = pipeline.window.first(); number <= pipeline.highestTentative; number++) {
+        pipeline.decide(number, answer);
       }
     }
   }
 
   void routesChanged() {
-    for (Lane lane : tracked) {
-      lane.followRegion();
-      if (lane.tentative > 0 && !Objects.equals(routes.owner(lane.actor.shard()), lane.host)) {
-        lane.track(QUIET_MS);
+    for (Lane pipeline : tracked) {
+      pipeline.followRegion();
+      if (pipeline.tentative > 0
+          && !Objects.equals(routes.owner(pipeline.actor.shard()), pipeline.host)) {
+        pipeline.track(QUIET_MS);
       }
     }
   }
 
   void disconnected(Address address) {
-    for (Lane lane : tracked) {
-      if (address.equals(lane.host)) {
-        lane.trackAtMs = Long.MIN_VALUE;
+    for (Lane pipeline : tracked) {
+      if (address.equals(pipeline.host)) {
+        pipeline.trackAtMs = Long.MIN_VALUE;
       }
     }
   }
@@ -188,21 +189,21 @@ final class NumberedUpdates {
   }
 
   private void read(CallMessage.Verdicts verdicts) {
-    Lane lane = lanes.get(verdicts.actor());
-    if (lane != null && verdicts.run().end() > lane.window.first()) {
-      verdicts.run().forEach((id, verdict) -> lane.decide(id.sequence(), verdict));
+    Lane pipeline = lanes.get(verdicts.actor());
+    if (pipeline != null && verdicts.run().end() > pipeline.window.first()) {
+      verdicts.run().forEach((id, verdict) -> pipeline.decide(id.sequence(), verdict));
     }
   }
 
   private void sweep() {
     long nowMs = loop.millis();
-    tracked.removeIf(lane -> lane.tentative == 0);
-    for (Lane lane : tracked) {
-      if (nowMs >= lane.trackAtMs) {
-        if (lane.quietMs > QUIET_MS) {
-          routes.doubt(lane.actor.shard());
+    tracked.removeIf(pipeline -> pipeline.tentative == 0);
+    for (Lane pipeline : tracked) {
+      if (nowMs >= pipeline.trackAtMs) {
+        if (pipeline.quietMs > QUIET_MS) {
+          routes.doubt(pipeline.actor.shard());
         }
-        lane.track(Math.clamp(lane.quietMs * 2, QUIET_MS, MAX_QUIET_MS));
+        pipeline.track(Math.clamp(pipeline.quietMs * 2, QUIET_MS, MAX_QUIET_MS));
       }
     }
     if (!tracked.isEmpty()) {
@@ -366,30 +367,30 @@ final class NumberedUpdates {
   }
 
   private static final class Update extends PendingCall implements Consumer<Answer> {
-    private final Lane lane;
+    private final Lane pipeline;
 
-    Update(Lane lane, Request request, CallId id, Consumer<Answer> listener) {
-      super(lane.actor, request, id, 0, listener);
-      this.lane = lane;
+    Update(Lane pipeline, Request request, CallId id, Consumer<Answer> listener) {
+      super(pipeline.actor, request, id, 0, listener);
+      this.pipeline = pipeline;
     }
 
     @Override
     long floor() {
-      if (lane.tasks.contains(id.sequence())) {
-        return lane.tasks.first();
+      if (pipeline.tasks.contains(id.sequence())) {
+        return pipeline.tasks.first();
       }
-      lane.verdictsSinceFloor = 0;
-      return lane.window.first();
+      pipeline.verdictsSinceFloor = 0;
+      return pipeline.window.first();
     }
 
     @Override
     void answered(Answer answer, long issuedAtS) {
       if (answer instanceof Answer.Tentative it) {
         UpdateReceipt receipt = receipt(issuedAtS);
-        lane.await(this, receipt);
+        pipeline.await(this, receipt);
         accept(it.withReceipt(receipt));
       } else {
-        lane.close(id.sequence());
+        pipeline.close(id.sequence());
         accept(answer);
       }
     }

@@ -22,7 +22,7 @@ final class ConfirmedPrefix {
 
   private final ActorType<?> type;
   private final ActorId id;
-  private final HostContext site;
+  private final HostContext host;
   private long version;
   private byte[] state = StoredState.NO_BYTES;
 
@@ -32,10 +32,10 @@ final class ConfirmedPrefix {
   private byte @Nullable [] onlyDelta = StoredState.NO_BYTES;
   private @Nullable LiveState live;
 
-  ConfirmedPrefix(ActorType<?> type, ActorId id, HostContext site) {
+  ConfirmedPrefix(ActorType<?> type, ActorId id, HostContext host) {
     this.type = type;
     this.id = id;
-    this.site = site;
+    this.host = host;
   }
 
   void restore(long savedVersion, byte[] savedState) {
@@ -79,7 +79,7 @@ final class ConfirmedPrefix {
 
   /** A new instance, for updates to be applied to. */
   LiveState instantiate() {
-    return site.instantiate(type, id, state, version);
+    return host.instantiate(type, id, state, version);
   }
 
   /** Whether a push carries on from here without a gap. */

@@ -79,8 +79,8 @@ public final class Copy extends Activation {
     this.tasks = tasks;
     age = new PrefixAge(type, dropMark);
     use = new CopyUse(shard);
-    prefix = new ConfirmedPrefix(type, id, site);
-    ConfirmedPrefix shown = new ConfirmedPrefix(type, id, site);
+    prefix = new ConfirmedPrefix(type, id, host);
+    ConfirmedPrefix shown = new ConfirmedPrefix(type, id, host);
     subscription = new Subscription(shard, id);
     journal = new Journal(shard, id, this, subscription);
     view = new TentativeView(shard, this, journal, subscription, shown::instantiate, this::thaw);
@@ -408,7 +408,7 @@ public final class Copy extends Activation {
   protected void afterLoad() {
     footprint.read();
     if (standIn != null) {
-      shard.lapses().unsaved().saved(id(), prefix.version());
+      shard.missedPushes().unsaved().saved(id(), prefix.version());
       floor.saved(sequencer(), prefix.version());
       standIn.handOver(pushed);
       standIn = null;
@@ -530,7 +530,7 @@ public final class Copy extends Activation {
       shard.meta().storedCopies().add(id);
     }
     byte[] change = prefix.takeChange(image().state());
-    save(header.toBytes(site.scratch()), prefix.state(), change);
+    save(header.toBytes(host.scratch()), prefix.state(), change);
     savedVerdicts = pushed.decided();
     journal.trim(savedVerdicts);
     results.trim(savedVerdicts);

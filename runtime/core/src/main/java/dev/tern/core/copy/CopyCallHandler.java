@@ -95,7 +95,7 @@ record CopyCallHandler(
   }
 
   private Answer withdraw(CallId named, int method, long bornMs) {
-    shard.site().stats().add(HostStats.Event.KEY_WITHDRAWN);
+    shard.host().stats().add(HostStats.Event.KEY_WITHDRAWN);
     copy.follow();
     return accept(RecordedUpdate.withdrawal(named, method, bornMs), null, null);
   }
@@ -104,7 +104,7 @@ record CopyCallHandler(
   private StreamQueues.Step namedStep(CallAttempt attempt, long stream) {
     OutcomeStore.Lookup lookup =
         shard
-            .memories()
+            .outcomes()
             .lookUp(receipts.key(attempt.call().id()), Receipts.unheardOf(attempt.call()));
     if (!lookup.known()) {
       lookup.whenKnown(copy.pinned(() -> queues.advance(stream)));
@@ -133,7 +133,7 @@ record CopyCallHandler(
   /** Looks for an update under its number and under its {@linkplain NumberedKey#aliasOf alias}. */
   private void queueWithAlias(CallAttempt attempt, long stream) {
     CallId call = attempt.call().id();
-    OutcomeStore.Lookup alias = shard.memories().lookUp(receipts.key(NumberedKey.aliasOf(call)));
+    OutcomeStore.Lookup alias = shard.outcomes().lookUp(receipts.key(NumberedKey.aliasOf(call)));
     if (!alias.known()) {
       alias.whenKnown(copy.pinned(() -> queues.advance(stream)));
     }
@@ -215,12 +215,12 @@ record CopyCallHandler(
    */
   private @Nullable Answer doubtAfterRestore(IntPredicate outdatedIn) {
     if (outdatedIn.test(subscription.sequencer().era())) {
-      shard.site().stats().add(HostStats.Event.OUTCOME_OUTDATED);
+      shard.host().stats().add(HostStats.Event.OUTCOME_OUTDATED);
       return new Answer.InDoubt(
           "this update was confirmed, and the actor has since been restored from a backup that may lack it; read the actor, and if need be submit it under a new key");
     }
     // An heir has the verdicts of a region that left, and may never have had a copy of its own.
-    return !subscription.current() && outdatedIn.test(shard.site().cluster().topology().era())
+    return !subscription.current() && outdatedIn.test(shard.host().cluster().topology().era())
         ? new Answer.InDoubt("the actor's region has yet to say whether it was restored; try again")
         : null;
   }
@@ -278,19 +278,19 @@ record CopyCallHandler(
       return;
     }
     if (earlier != null) {
-      shard.site().stats().add(HostStats.Event.CALL_REPEATED);
+      shard.host().stats().add(HostStats.Event.CALL_REPEATED);
     } else if (shard.forgotten().mayInclude(attempt.call().bornMs())) {
-      shard.site().stats().add(HostStats.Event.CALL_TOO_OLD);
+      shard.host().stats().add(HostStats.Event.CALL_TOO_OLD);
       answer = CallDates.TOO_OLD;
     } else if ((position != null && journal.marks().overtaken(position))
-        || shard.site().unjournaledKeys().include(attempt.call())) {
+        || shard.host().unjournaledKeys().include(attempt.call())) {
       CallMessage.Call call = attempt.call();
       if (!call.id().named()) {
         rejectOvertaken(attempt);
         return;
       }
       answer = withdraw(call.id(), call.method(), call.bornMs());
-    } else if (shard.site().quarantine().objection(attempt) instanceof Answer banned) {
+    } else if (shard.host().bans().objection(attempt) instanceof Answer banned) {
       answer = banned;
     } else {
       RecordedUpdate update = attempt.toJournal(readings.wallMs());
@@ -328,7 +328,7 @@ record CopyCallHandler(
     } else if (shard.meta().copiesClosed()) {
       attempt.answer(Receipts.LEAVING);
     } else {
-      shard.site().stats().add(HostStats.Event.UPDATE_OVERTAKEN);
+      shard.host().stats().add(HostStats.Event.UPDATE_OVERTAKEN);
       receipts.lose(attempt.call().id(), attempt.call().method());
       saves.beforeTelling();
       saves.then(() -> attempt.answer(VerdictRun.LOST));
@@ -440,7 +440,7 @@ record CopyCallHandler(
     numbered.restore(part.updates());
     TaskStorage records = TaskStorage.inRegion(shard, copy.id());
     part.stamps().forEach(it -> it.stamp().leave(shard, records, it.key()));
-    shard.site().stats().add(HostStats.Event.UPDATE_RECOVERED, part.updates().count());
+    shard.host().stats().add(HostStats.Event.UPDATE_RECOVERED, part.updates().count());
   }
 
   private void record(
@@ -459,9 +459,9 @@ record CopyCallHandler(
     journal.add(update);
     numbered.noteMethod(update);
     if (update.id().named()) {
-      shard.memories().keep(receipts.key(update.id()), update.method(), answer);
+      shard.outcomes().keep(receipts.key(update.id()), update.method(), answer);
     }
-    shard.site().stats().add(HostStats.Event.UPDATE_TENTATIVE);
+    shard.host().stats().add(HostStats.Event.UPDATE_TENTATIVE);
     copy.changed();
   }
 

@@ -143,7 +143,7 @@ final class CopyCheckpointer {
     if (shard.batchFull()) {
       pace.request();
     } else {
-      pace.putOff(shard.site().loop().millis() + saveIfDirty());
+      pace.putOff(shard.host().loop().millis() + saveIfDirty());
     }
   }
 

@@ -48,7 +48,7 @@ final class CopyMemoryUsage {
       Subscription subscription,
       VerdictDelivery deliveries) {
     this.shard = shard;
-    this.memory = shard.site().copyMemory();
+    this.memory = shard.host().copyMemory();
     this.journal = journal;
     this.view = view;
     this.subscription = subscription;
@@ -56,7 +56,7 @@ final class CopyMemoryUsage {
   }
 
   void called() {
-    calledAtMs = shard.site().loop().millis();
+    calledAtMs = shard.host().loop().millis();
   }
 
   /** {@code imageBytes} is the size of the copy's header and confirmed state. */

@@ -35,7 +35,7 @@ public final class CopyPages {
   public CopyPages(Shard shard, VerdictArchiveSweep sweep) {
     this.shard = shard;
     this.sweep = sweep;
-    this.memory = new BudgetShare(shard.site().copyMemory().pages());
+    this.memory = new BudgetShare(shard.host().copyMemory().pages());
   }
 
   /** Gives back the memory, because the epoch has ended. */
@@ -76,7 +76,7 @@ public final class CopyPages {
 
     /** Whether a header with so many records should move them here. */
     boolean wants(int records) {
-      return records > shard.site().thresholds().recordsInHeader() && !frozen();
+      return records > shard.host().thresholds().recordsInHeader() && !frozen();
     }
 
     /**
@@ -89,7 +89,7 @@ public final class CopyPages {
 
     /** Takes a record, or returns false if it must stay in the header. */
     boolean put(long id, long expiresAtS, Output record) {
-      if (record.size() > MOST_RECORD_BYTES || shard.site().copyMemory().pages().exceeded()) {
+      if (record.size() > MOST_RECORD_BYTES || shard.host().copyMemory().pages().exceeded()) {
         return false;
       }
       if (pages == null) {
@@ -120,7 +120,7 @@ public final class CopyPages {
           shard.clockS(),
           expired,
           (operation, page, value, length) -> {
-            shard.site().stats().add(HostStats.Event.RECORD_PAGE_WRITTEN);
+            shard.host().stats().add(HostStats.Event.RECORD_PAGE_WRITTEN);
             shard.write(operation, key(page), value, length);
           });
       sweep.notePages();
@@ -156,7 +156,7 @@ public final class CopyPages {
         if (unasked != 0) {
           int page = Long.numberOfTrailingZeros(unasked);
           unasked &= unasked - 1;
-          shard.site().stats().add(HostStats.Event.RECORD_PAGE_READ);
+          shard.host().stats().add(HostStats.Event.RECORD_PAGE_READ);
           shard.read(
               key(page),
               value -> {

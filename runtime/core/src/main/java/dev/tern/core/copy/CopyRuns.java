@@ -16,7 +16,7 @@ record CopyRuns(Shard shard, ActorId id) {
   private static final int LONGEST_AWAITED_PAUSE_MS = 20;
 
   @Nullable Answer objectionToQuery(CallAttempt query) {
-    if (shard.site().quarantine().objection(query) instanceof Answer banned) {
+    if (shard.host().bans().objection(query) instanceof Answer banned) {
       return banned;
     }
     return paused() ? StopCause.REFUSAL : null;
@@ -31,8 +31,8 @@ record CopyRuns(Shard shard, ActorId id) {
           source.query(
               call.method(),
               call.arguments(),
-              shard.site().regionClock().nowMs(),
-              shard.site().loop().random());
+              shard.host().regionClock().nowMs(),
+              shard.host().loop().random());
     }
     if (pauseIfStopped(source, query)) {
       return StopCause.REFUSAL;
@@ -60,10 +60,10 @@ record CopyRuns(Shard shard, ActorId id) {
     if (state.stop() instanceof StopCause stop) {
       shard.stoppedRuns().pause(id, true, stop.during() == StopCause.During.METHOD);
       if (attempt != null && stop.during() == StopCause.During.METHOD) {
-        if (shard.site().quarantine().excuses(stop.error(), attempt.caller())) {
+        if (shard.host().bans().excuses(stop.error(), attempt.caller())) {
           return true;
         }
-        shard.site().quarantine().stopped(attempt);
+        shard.host().bans().stopped(attempt);
       }
     }
     return false;

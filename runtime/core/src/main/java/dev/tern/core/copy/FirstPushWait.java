@@ -30,7 +30,7 @@ final class FirstPushWait {
     if (servedMs(shard) >= LASTS_MS) {
       return false;
     }
-    var topology = shard.site().cluster().topology();
+    var topology = shard.host().cluster().topology();
     return sequencerRegion != 0
         ? !foundDown(shard, topology.successor(sequencerRegion))
         : !directoryFails(shard)
@@ -40,18 +40,18 @@ final class FirstPushWait {
 
   /** A region that has joined again waits even then, or it would hide its own earlier updates. */
   private static boolean directoryFails(Shard shard) {
-    Cluster cluster = shard.site().cluster();
-    return shard.site().ofClaims().failedLately()
+    Cluster cluster = shard.host().cluster();
+    return shard.host().ofClaims().failedLately()
         && cluster.topology().previousIncarnation(cluster.region()) == 0;
   }
 
   /** Neither a failover nor a host that returns to a serving region begins a new wait. */
   private static long servedMs(Shard shard) {
-    return shard.site().servingTime().elapsedMs();
+    return shard.host().servingTime().elapsedMs();
   }
 
   private static boolean foundDown(Shard shard, int region) {
-    Cluster cluster = shard.site().cluster();
+    Cluster cluster = shard.host().cluster();
     return cluster.silenceMs(region, shard.number()) >= SILENT_MS
         && (cluster.heardFrom(region) || servedMs(shard) >= UNTRIED_MS);
   }

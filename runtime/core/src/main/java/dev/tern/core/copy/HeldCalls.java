@@ -79,7 +79,7 @@ final class HeldCalls {
 
   void enter(CallAttempt attempt) {
     boolean needsNoView = attempt.isQuery() && attempt.call().view() == View.CONFIRMED;
-    long nowMs = shard.site().loop().millis();
+    long nowMs = shard.host().loop().millis();
     long news = view.news();
     boolean delayed = slowCalls().delays(attempt);
     if (!delayed && !copyUnfit() && (needsNoView || (held.isEmpty() && !viewUnfit(news, nowMs)))) {
@@ -111,7 +111,7 @@ final class HeldCalls {
     if (!copyUnfit()) {
       thawing = true;
       Runnable slice = activation.pinned(this::serveSome);
-      shard.site().chores().addSlice(() -> shard.run(slice));
+      shard.host().chores().addSlice(() -> shard.run(slice));
     } else if (held.getFirst().attempt().answered()) {
       held.removeIf(it -> it.attempt().answered());
     }
@@ -139,12 +139,12 @@ final class HeldCalls {
     thawing = false;
     checkFence();
     if (!worthWaiting()) {
-      shard.site().stats().add(HostStats.Event.COLD_COPY_SERVED, subscription.current() ? 0 : 1);
-      shard.site().stats().add(HostStats.Event.SERVED_ON_PEERS_WORD, checkingFence ? 1 : 0);
-      long endNanos = shard.site().loop().nanos() + SLICE_NANOS;
+      shard.host().stats().add(HostStats.Event.COLD_COPY_SERVED, subscription.current() ? 0 : 1);
+      shard.host().stats().add(HostStats.Event.SERVED_ON_PEERS_WORD, checkingFence ? 1 : 0);
+      long endNanos = shard.host().loop().nanos() + SLICE_NANOS;
       do {
         serveOldest();
-      } while (!held.isEmpty() && shard.site().loop().nanos() < endNanos && !worthWaiting());
+      } while (!held.isEmpty() && shard.host().loop().nanos() < endNanos && !worthWaiting());
       thaw();
     }
   }
@@ -162,7 +162,7 @@ final class HeldCalls {
 
   /** Serves a call or a run. What is left of a run after a slice goes first in a later turn. */
   private void serve(CallAttempt first, long news, long arrivedMs) {
-    long nowNanos = shard.site().loop().nanos();
+    long nowNanos = shard.host().loop().nanos();
     long endNanos = nowNanos + SLICE_NANOS;
     subscription.served();
     readings.beginSlice();
@@ -190,11 +190,11 @@ final class HeldCalls {
   }
 
   private SlowCalls slowCalls() {
-    return shard.site().slowCalls();
+    return shard.host().slowCalls();
   }
 
   private void lookSoon() {
-    if (!looking && !held.isEmpty() && shard.site().chores().size() >= MANY_CHORES) {
+    if (!looking && !held.isEmpty() && shard.host().chores().size() >= MANY_CHORES) {
       looking = true;
       shard.schedule(LOOK_AGAIN_MS, activation.pinned(this::lookAgain));
     }
@@ -207,7 +207,7 @@ final class HeldCalls {
   }
 
   private void checkFence() {
-    if (!checkingFence && !shard.tenure().uncontested()) {
+    if (!checkingFence && !shard.lease().uncontested()) {
       checkingFence = true;
       shard.afterCommit(activation.pinned(this::fenceChecked));
     }
@@ -233,7 +233,7 @@ final class HeldCalls {
   }
 
   private boolean copyUnfit() {
-    return !shard.tenure().uncontested()
+    return !shard.lease().uncontested()
         || subscription.worthWaiting()
         || floor.awaitsNeighbour()
         || awaitsPause();

@@ -48,7 +48,7 @@ public final class IdleCopyPush extends RestingSave<Copy> {
     CopyHeader header = CopyHeader.readStanding(image.header());
     Subscription subscription = new Subscription(shard, id);
     subscription.restore(header);
-    ConfirmedPrefix prefix = new ConfirmedPrefix(type, id, shard.site());
+    ConfirmedPrefix prefix = new ConfirmedPrefix(type, id, shard.host());
     prefix.restore(header.version(), image.state());
     if (!subscription.isSteadyUnder(push)
         || CopyUse.tooOldToFollow(shard, header.usedAtS())
@@ -63,11 +63,11 @@ public final class IdleCopyPush extends RestingSave<Copy> {
     copies.saveAtRest(
         new IdleCopyPush(shard, type, image, push, subscription, watched),
         CopyHeader.advance(
-            image.header(), push.version(), subscription.currentAtWallS(), shard.site().scratch()),
+            image.header(), push.version(), subscription.currentAtWallS(), shard.host().scratch()),
         prefix.state(),
         prefix.takeChange(image.state()));
-    shard.lapses().unsaved().saved(id, push.version());
-    shard.site().stats().add(HostStats.Event.PUSH_SAVED_AT_REST);
+    shard.missedPushes().unsaved().saved(id, push.version());
+    shard.host().stats().add(HostStats.Event.PUSH_SAVED_AT_REST);
     return true;
   }
 
@@ -80,7 +80,7 @@ public final class IdleCopyPush extends RestingSave<Copy> {
 
   @Override
   protected void repeatAt(Copy copy) {
-    shard.site().stats().add(HostStats.Event.PUSH_TAKEN_AGAIN);
+    shard.host().stats().add(HostStats.Event.PUSH_TAKEN_AGAIN);
     copy.receiveAgain(push, subscription.activatedAtMs());
   }
 }

@@ -20,7 +20,7 @@ public final class IdleCopyQuery {
   /** Returns false, having changed nothing, if the copy must be woken for this call. */
   public static boolean answer(Activations<Copy> copies, ActorType<?> type, CallAttempt attempt) {
     Shard shard = copies.shard();
-    HostContext site = shard.site();
+    HostContext host = shard.host();
     ActorId id = attempt.call().actor();
     if (!attempt.isQuery() || !(copies.smallImageAtRest(id) instanceof StoredState image)) {
       return false;
@@ -33,22 +33,22 @@ public final class IdleCopyQuery {
         || CopyUse.mustBeSaved(shard.clockS(), header.usedAtS())
         || ViewFloor.of(shard, id) != null
         || attempt.answered()
-        || site.slowCalls().delays(attempt)
-        || !shard.tenure().uncontested()) {
+        || host.slowCalls().delays(attempt)
+        || !shard.lease().uncontested()) {
       return false;
     }
-    long beganNanos = site.loop().nanos();
+    long beganNanos = host.loop().nanos();
     subscription.served();
-    site.stats().add(HostStats.Event.COPY_READ_AT_REST);
+    host.stats().add(HostStats.Event.COPY_READ_AT_REST);
     CopyRuns runs = new CopyRuns(shard, id);
     attempt.answer(
         runs.objectionToQuery(attempt) instanceof Answer objection
             ? objection
             : runs.query(
                 attempt,
-                site.instantiate(type, id, image.state(), header.version()),
+                host.instantiate(type, id, image.state(), header.version()),
                 result -> new Answer.Confirmed(header.version(), result, 0)));
-    site.slowCalls().ran(attempt, beganNanos);
+    host.slowCalls().ran(attempt, beganNanos);
     return true;
   }
 }

@@ -53,11 +53,11 @@ public final class InheritedReceiptTransfer {
   /** Starts fetching, if there is anything to fetch. */
   public InheritedReceiptTransfer(Shard shard) {
     this.shard = shard;
-    this.cluster = shard.site().cluster();
+    this.cluster = shard.host().cluster();
     this.previous = cluster.topology().previousIncarnation(cluster.region());
     this.pending = previous != 0 && !shard.meta().estateFetched();
     if (pending) {
-      shard.site().chores().add(this::pursue);
+      shard.host().chores().add(this::pursue);
     }
   }
 
@@ -109,9 +109,9 @@ public final class InheritedReceiptTransfer {
     whole.and(regionsOf(clocks));
     for (Store.Entry entry : page.memories()) {
       if (!isClock(entry)) {
-        shard.memories().inherit(List.of(entry));
+        shard.outcomes().inherit(List.of(entry));
       } else if (page.next().length == 0 && whole.get(StoreKeys.regionOfMemory(entry.key()))) {
-        shard.memories().inherit(List.of(InheritedReceipts.keptSince(entry, beganS)));
+        shard.outcomes().inherit(List.of(InheritedReceipts.keptSince(entry, beganS)));
       }
     }
     InheritedReceipts.adoptKeys(shard, previous, page.memories(), () -> stored(page.next()));
@@ -119,7 +119,7 @@ public final class InheritedReceiptTransfer {
 
   private void stored(byte[] next) {
     if (next.length == 0) {
-      shard.site().stats().add(HostStats.Event.ESTATE_FETCHED);
+      shard.host().stats().add(HostStats.Event.ESTATE_FETCHED);
       finish();
     } else {
       shard.afterCommit(() -> askFrom(next));
@@ -189,7 +189,7 @@ public final class InheritedReceiptTransfer {
     from = key;
     ticket = shard.nextTicket();
     retry.expedite();
-    askIfDue(shard.site().loop().millis());
+    askIfDue(shard.host().loop().millis());
   }
 
   private void finish() {

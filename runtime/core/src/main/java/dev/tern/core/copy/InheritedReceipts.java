@@ -64,7 +64,7 @@ public final class InheritedReceipts {
   /** Runs {@code then} unless a receipt of a region that has left may lead to a withdrawal. */
   static void unlessAnyMayBeWithdrawn(Shard shard, Runnable then) {
     List<byte[]> keys =
-        shard.site().cluster().topology().regions().stream()
+        shard.host().cluster().topology().regions().stream()
             .map(it -> StoreKeys.memoryOfRegion(it.id()))
             .toList();
     List<@Nullable StoredOutcome> clocks = new ArrayList<>();
@@ -123,13 +123,13 @@ public final class InheritedReceipts {
     StoredOutcome clock =
         new StoredOutcome(beganS, GAVE_ALIASES, new Answer.Confirmed(judgingTimeS(shard), null));
     return new Store.Entry(
-        StoreKeys.memoryOfRegion(shard.site().cluster().region()), clock.toBytes());
+        StoreKeys.memoryOfRegion(shard.host().cluster().region()), clock.toBytes());
   }
 
   /** The memory that stands for a stored copy's accounts, if it has any. */
   public static Optional<Store.Entry> accounts(Shard shard, Store.Entry image) {
     CopyHeader header = CopyHeader.read(StoredState.load(image.value()).header());
-    return accounts(StoreKeys.actorOf(image.key()), shard.site().cluster().region(), header);
+    return accounts(StoreKeys.actorOf(image.key()), shard.host().cluster().region(), header);
   }
 
   static Optional<Store.Entry> accounts(ActorId actor, int region, CopyHeader header) {
@@ -144,7 +144,7 @@ public final class InheritedReceipts {
 
   /** The memory that stands for a page of a copy's archive. */
   public static Optional<Store.Entry> archived(Shard shard, Store.Entry page) {
-    return archived(shard.site().cluster().region(), page);
+    return archived(shard.host().cluster().region(), page);
   }
 
   static Optional<Store.Entry> archived(int region, Store.Entry page) {
@@ -164,7 +164,7 @@ public final class InheritedReceipts {
 
   /** The same, for the stored clock of an earlier leaver, if that still vouches for its estate. */
   public static Optional<Store.Entry> inheritedClock(Shard shard, Store.Entry stored, long beganS) {
-    boolean own = StoreKeys.regionOfMemory(stored.key()) == shard.site().cluster().region();
+    boolean own = StoreKeys.regionOfMemory(stored.key()) == shard.host().cluster().region();
     return !own && whole(shard, StoredOutcome.read(stored.value()))
         ? Optional.of(keptSince(stored, beganS))
         : Optional.empty();
@@ -180,7 +180,7 @@ public final class InheritedReceipts {
   /** Finds the clocks of those regions that still vouch for all that came with them. */
   static void recallClocks(Shard shard, IntPredicate regions, Consumer<List<Store.Entry>> then) {
     List<byte[]> keys =
-        shard.site().cluster().topology().regions().stream()
+        shard.host().cluster().topology().regions().stream()
             .filter(it -> regions.test(it.id()))
             .map(it -> StoreKeys.memoryOfRegion(it.id()))
             .toList();
@@ -239,7 +239,7 @@ public final class InheritedReceipts {
    */
   public static void inquire(
       Shard shard, CallAttempt attempt, UpdateReceipt receipt, LongConsumer untraced) {
-    shard.site().stats().add(HostStats.Event.RECEIPT_INHERITED);
+    shard.host().stats().add(HostStats.Event.RECEIPT_INHERITED);
     ActorId actor = receipt.actor();
     int region = receipt.region();
     byte[] clockKey = StoreKeys.memoryOfRegion(region);
@@ -263,15 +263,15 @@ public final class InheritedReceipts {
 
   private static void adopt(
       Shard shard, ActorId actor, CallId call, StoredOutcome theirs, Runnable then) {
-    byte[] key = StoreKeys.memory(actor, shard.site().cluster().region(), call);
+    byte[] key = StoreKeys.memory(actor, shard.host().cluster().region(), call);
     shard
-        .memories()
+        .outcomes()
         .recall(
             key,
             own -> {
               if (own == null && !(theirs.answer() instanceof Answer.Tentative)) {
-                shard.site().stats().add(HostStats.Event.KEY_ADOPTED);
-                shard.memories().keep(key, theirs.arrivingAt(shard.clockS()));
+                shard.host().stats().add(HostStats.Event.KEY_ADOPTED);
+                shard.outcomes().keep(key, theirs.arrivingAt(shard.clockS()));
               }
               then.run();
             });
@@ -284,7 +284,7 @@ public final class InheritedReceipts {
       return;
     }
     shard
-        .memories()
+        .outcomes()
         .recall(
             keys.get(found.size()),
             memory -> {
@@ -299,7 +299,7 @@ public final class InheritedReceipts {
       UpdateReceipt receipt,
       List<@Nullable StoredOutcome> found,
       LongConsumer untraced) {
-    Cluster cluster = shard.site().cluster();
+    Cluster cluster = shard.host().cluster();
     Topology topology = cluster.topology();
     // A backup may have caught an estate half bequeathed.
     Long leftAtS =

@@ -134,10 +134,11 @@ final class Journal {
 
   /** Null if another update may be added; otherwise why not. */
   Answer.@Nullable Refused refusal() {
-    long nowMs = shard.site().loop().millis();
+    long nowMs = shard.host().loop().millis();
     throttle.storeLags(shard.exit().lagMs(), nowMs);
     if (totalBytes > MAX_BYTES
-        || (throttle.refuses(accepted - resolved, waitedMs(), nowMs) && !shard.lane().stalled())) {
+        || (throttle.refuses(accepted - resolved, waitedMs(), nowMs)
+            && !shard.pipeline().stalled())) {
       return new Answer.Refused(
           Answer.Cause.OVERLOADED,
           "too many of this actor's updates await its sequencer; try again later");
@@ -152,12 +153,12 @@ final class Journal {
 
   /** Notes that the sequencer is ordering, though no verdict has come of that yet. */
   void sequencerAtWork() {
-    throttle.sequencerAtWork(waitedMs(), shard.site().loop().millis());
+    throttle.sequencerAtWork(waitedMs(), shard.host().loop().millis());
   }
 
   /** How long the oldest unresolved batch has been with this host. */
   long waitedMs() {
-    return oldest == null ? 0 : shard.site().loop().millis() - oldest.closedAtMs;
+    return oldest == null ? 0 : shard.host().loop().millis() - oldest.closedAtMs;
   }
 
   boolean spilled() {
@@ -247,7 +248,7 @@ final class Journal {
   /** Takes up the unresolved of those batches as spilled ones, without reading them. */
   void restoreIndex(Input in) {
     long first = in.readVarLong();
-    long nowMs = shard.site().loop().millis();
+    long nowMs = shard.host().loop().millis();
     for (int left = in.readCount(); left > 0; left--) {
       Entry entry = new Entry(first, first + in.readVarLong(), in.readVarInt(), nowMs);
       if (entry.last > resolved) {
@@ -255,7 +256,7 @@ final class Journal {
       }
       first = entry.last + 1;
     }
-    shard.site().stats().addBacklog(first - 1 - accepted);
+    shard.host().stats().addBacklog(first - 1 - accepted);
     accepted = first - 1;
     ids.restore(in);
   }
@@ -282,14 +283,14 @@ final class Journal {
 
   /** Notes a push, and whether it brought verdicts. */
   void pushed(Push push, boolean progress) {
-    throttle.storeLags(push.storeLagMs(), shard.site().loop().millis());
+    throttle.storeLags(push.storeLagMs(), shard.host().loop().millis());
     if (progress) {
       sender.progressed();
     }
   }
 
   void take(Received news) {
-    throttle.storeLags(news.storeLagMs(), shard.site().loop().millis());
+    throttle.storeLags(news.storeLagMs(), shard.host().loop().millis());
     sender.take(news);
   }
 
@@ -299,8 +300,8 @@ final class Journal {
       return;
     }
     Check.that(position > resolved, "an update lost its verdict");
-    shard.site().stats().addBacklog(resolved - position);
-    throttle.resolved(position - resolved, waitedMs(), shard.site().loop().millis());
+    shard.host().stats().addBacklog(resolved - position);
+    throttle.resolved(position - resolved, waitedMs(), shard.host().loop().millis());
     resolved = position;
     for (; oldest != null && oldest.last <= position; oldest = oldest.next) {
       if (oldest.last > trimmed) {
@@ -360,12 +361,12 @@ final class Journal {
 
   void discard() {
     reside(-residentBytes);
-    shard.site().stats().addBacklog(resolved - accepted);
+    shard.host().stats().addBacklog(resolved - accepted);
   }
 
   private void note(RecordedUpdate update) {
     accepted++;
-    shard.site().stats().addBacklog(1);
+    shard.host().stats().addBacklog(1);
     if (!update.id().named()) {
       ids.add(update.id());
     }
@@ -413,7 +414,7 @@ final class Journal {
 
   private Entry link(UpdateBatch batch) {
     reside(batch.bytes().length);
-    return link(new Entry(batch, shard.site().loop().millis()));
+    return link(new Entry(batch, shard.host().loop().millis()));
   }
 
   private Entry link(Entry entry) {
@@ -435,14 +436,14 @@ final class Journal {
   }
 
   private boolean crowded() {
-    return shard.site().queued().exceeded();
+    return shard.host().queued().exceeded();
   }
 
   private void spillIf(boolean wanted, Entry entry) {
     if (wanted) {
       entry.batch = null;
       reside(-entry.sizeBytes);
-      shard.site().stats().add(HostStats.Event.BATCH_SPILLED);
+      shard.host().stats().add(HostStats.Event.BATCH_SPILLED);
     }
   }
 
@@ -473,7 +474,7 @@ final class Journal {
 
   private void reside(long bytes) {
     residentBytes += bytes;
-    shard.site().queued().take(bytes);
+    shard.host().queued().take(bytes);
   }
 
   private byte[] key(long first) {

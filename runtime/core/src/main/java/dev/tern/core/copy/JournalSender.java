@@ -62,7 +62,7 @@ final class JournalSender {
    * Returns whether a sequencer in this shard has taken the newest batch, which is not yet stored.
    */
   boolean offer(Journal.Entry newest, UpdateBatch batch) {
-    int mostUpdates = shard.site().thresholds().updatesAtOnce();
+    int mostUpdates = shard.host().thresholds().updatesAtOnce();
     if (newest != unreceived || batch.count() > mostUpdates || !link.offer(batch)) {
       return false;
     }
@@ -80,7 +80,7 @@ final class JournalSender {
     if (news.position() < journal.resolved()) {
       return;
     }
-    long nowMs = shard.site().loop().millis();
+    long nowMs = shard.host().loop().millis();
     asking = false;
     if (news.dropped()) {
       forgetSent();
@@ -105,7 +105,7 @@ final class JournalSender {
     if (unreceived == journal.head()) {
       creditBytes = Math.max(creditBytes, Received.FREE_BYTES);
     }
-    retry.restart(shard.site().loop().millis());
+    retry.restart(shard.host().loop().millis());
   }
 
   /** Says that the sequencer has all up to a position. */
@@ -146,7 +146,7 @@ final class JournalSender {
     if (unsent == null) {
       return;
     }
-    long nowMs = shard.site().loop().millis();
+    long nowMs = shard.host().loop().millis();
     long limitBytes = Math.min(allowedBytes(nowMs), flyingBytes + SENT_BYTES_A_TURN);
     while (unsent != null && unsent.journaled && flyingBytes < limitBytes && rate.allows(nowMs)) {
       if (unsent.batch == null) {
@@ -168,9 +168,9 @@ final class JournalSender {
 
   /** For how long what was sent may have waited for the standby, as a repeat would behind it. */
   private long heldMs() {
-    return link.region() == shard.site().cluster().region()
+    return link.region() == shard.host().cluster().region()
         ? 0
-        : shard.site().standby().gate().waitedMs();
+        : shard.host().standby().gate().waitedMs();
   }
 
   private int allowedBytes(long nowMs) {
@@ -181,12 +181,12 @@ final class JournalSender {
   }
 
   private boolean readsAhead(long nowMs) {
-    return allowedBytes(nowMs) >= READ_AHEAD_BYTES && !shard.site().queued().exceeded();
+    return allowedBytes(nowMs) >= READ_AHEAD_BYTES && !shard.host().queued().exceeded();
   }
 
   private void forgetSent() {
     if (unsent != journal.head()) {
-      shard.site().stats().add(HostStats.Event.BATCH_RESENT);
+      shard.host().stats().add(HostStats.Event.BATCH_RESENT);
     }
     unreceived = journal.head();
     unsent = journal.head();

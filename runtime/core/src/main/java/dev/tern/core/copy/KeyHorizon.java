@@ -3,11 +3,11 @@ package dev.tern.core.copy;
 import dev.tern.api.Instances;
 import dev.tern.api.spi.ActorType;
 import dev.tern.core.ActorId;
-import dev.tern.core.Catalog;
 import dev.tern.core.activation.Activations;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.link.ShardMessage.AwaitJournals;
 import dev.tern.core.link.ShardMessage.JournalsResolved;
+import dev.tern.core.schema.Catalog;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.shard.StoredOutcome;
@@ -68,7 +68,7 @@ public final class KeyHorizon {
   public boolean holds(byte[] key, StoredOutcome memory) {
     if (!StoreKeys.isOutcome(key)) {
       return !StoreKeys.isMemoryOfRegion(key)
-          && StoreKeys.regionOfMemory(key) == shard.site().cluster().region()
+          && StoreKeys.regionOfMemory(key) == shard.host().cluster().region()
           && ReceiptAge.holds(shard, memory);
     }
     if (catalog.type(StoreKeys.actorOf(key).type()) instanceof ActorType<?> type
@@ -87,7 +87,7 @@ public final class KeyHorizon {
   }
 
   public void take(int region, JournalsResolved answer) {
-    Topology topology = shard.site().cluster().topology();
+    Topology topology = shard.host().cluster().topology();
     // A region that has left since may have given its receipts to one that has already answered.
     if (answer.ticket() != ticket || topology.version() != askedUnderTopology) {
       return;
@@ -128,7 +128,7 @@ public final class KeyHorizon {
 
   private void ask() {
     askedAtS = shard.clockS();
-    long version = shard.site().cluster().topology().version();
+    long version = shard.host().cluster().topology().version();
     if (version != askedUnderTopology) {
       cleared.clear();
       pending.clear();
@@ -136,7 +136,7 @@ public final class KeyHorizon {
     askedUnderTopology = version;
     ticket = shard.nextTicket();
 
-    for (Topology.Region region : shard.site().cluster().topology().regions()) {
+    for (Topology.Region region : shard.host().cluster().topology().regions()) {
       if (!region.standing().gone() && shard.reaches(region.id())) {
         shard.send(region.id(), new AwaitJournals(ticket));
       }

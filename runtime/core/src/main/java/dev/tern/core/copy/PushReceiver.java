@@ -50,7 +50,7 @@ final class PushReceiver {
     boolean moved = subscription.learn(push.sequencer());
     boolean unused = idle && journal.isEmpty();
     if (subscription.current() && unused) {
-      shard.site().stats().add(HostStats.Event.UNSUBSCRIBED);
+      shard.host().stats().add(HostStats.Event.UNSUBSCRIBED);
       subscription.end();
       saves.soon();
     }
@@ -60,7 +60,7 @@ final class PushReceiver {
         && push.position() >= pushed.position()
         && push.position() <= journal.accepted()) {
       if (!advance(push)) {
-        shard.site().stats().add(HostStats.Event.PUSH_GAP);
+        shard.host().stats().add(HostStats.Event.PUSH_GAP);
         return;
       }
       boolean renewed = subscription.number() != 0 && subscription.confirm(push.subscription());
@@ -130,7 +130,7 @@ final class PushReceiver {
       return false;
     }
     if (!pushed.take(push)) {
-      shard.site().stats().add(HostStats.Event.CHECKSUM_MISMATCH);
+      shard.host().stats().add(HostStats.Event.CHECKSUM_MISMATCH);
       subscription.reportGap(Step.NO_BASE);
       return false;
     }

@@ -145,13 +145,13 @@ final class PushedState {
     }
     boolean verdicts = push.position() > Math.max(decided(), pushedVerdicts);
     if (verdicts) {
-      shard.site().stats().confirmed(push.sequencer().region(), journal.waitedMs());
+      shard.host().stats().confirmed(push.sequencer().region(), journal.waitedMs());
       pushedVerdicts = push.position();
     }
     if (longer) {
       serial++;
       position = push.position();
-      unsavedSinceMs = Math.min(unsavedSinceMs, shard.site().loop().millis());
+      unsavedSinceMs = Math.min(unsavedSinceMs, shard.host().loop().millis());
     }
     if (longer || verdicts) {
       journal.pushed(push, verdicts);
@@ -181,7 +181,7 @@ final class PushedState {
       return false;
     }
     if (push.position() > position) {
-      shard.site().stats().confirmed(push.sequencer().region(), journal.waitedMs());
+      shard.host().stats().confirmed(push.sequencer().region(), journal.waitedMs());
     }
     serial++;
     position = push.position();
@@ -247,7 +247,7 @@ final class PushedState {
   void showOnceSaved() {
     savingSerial = serial;
     recordedBytes = 0;
-    shard.lapses().unsaved().saved(copy.id(), received.version());
+    shard.missedPushes().unsaved().saved(copy.id(), received.version());
     if (!allShown() || journal.resolved() < position || unsavedSinceMs != NOTHING_WAITS) {
       Snapshot saving = snapshot();
       savingSinceMs = Math.min(savingSinceMs, unsavedSinceMs);
@@ -274,18 +274,18 @@ final class PushedState {
 
   /** An epoch that is ending may have told its successor already what it has shown. */
   void showUnsaved() {
-    if (!allShown() && confirmedSerial >= unconfirmedSerial && !shard.tenure().ending()) {
+    if (!allShown() && confirmedSerial >= unconfirmedSerial && !shard.lease().ending()) {
       showEarly();
     }
   }
 
   private void showEarly() {
-    shard.site().stats().add(HostStats.Event.SHOWN_UNSAVED);
+    shard.host().stats().add(HostStats.Event.SHOWN_UNSAVED);
     if (serial > savingSerial) {
-      shard.lapses().unsaved().show(copy.id(), received.version());
+      shard.missedPushes().unsaved().show(copy.id(), received.version());
     }
     nextEarlyAtMs =
-        shard.site().loop().millis()
+        shard.host().loop().millis()
             + Math.min(received.state().length / EARLY_BYTES_A_MS, SHOWN_WITHIN_MS);
     floor.raise(copy.sequencer(), received.version(), position, received.state());
     showReceived();
@@ -315,7 +315,7 @@ final class PushedState {
       return;
     }
     floor.saved(copy.sequencer(), saved.version());
-    savingSinceMs = saved.serial() == serial ? NOTHING_WAITS : shard.site().loop().millis();
+    savingSinceMs = saved.serial() == serial ? NOTHING_WAITS : shard.host().loop().millis();
     long decidedBefore = decided();
     boolean all = decideThrough(saved.position());
     journal.resolve(Math.max(journal.resolved(), Math.min(decided(), saved.position())));
@@ -335,7 +335,7 @@ final class PushedState {
     while (decided() < Math.min(last, pushedVerdicts)) {
       if (shard.batchFull()
           || (recordedBytes >= RECORDED_BYTES
-              && (recordedBytes >= RECORDED_BYTES_WHEN_SLOW || !shard.lane().slow()))) {
+              && (recordedBytes >= RECORDED_BYTES_WHEN_SLOW || !shard.pipeline().slow()))) {
         return false;
       }
       VerdictPage page = early.take();

@@ -111,11 +111,11 @@ final class RebaseRunner {
       return;
     }
     parked = false;
-    if (rebase.gather() < shard.site().thresholds().offloadedUpdates()) {
+    if (rebase.gather() < shard.host().thresholds().offloadedUpdates()) {
       sliceSoon();
       return;
     }
-    shard.site().stats().add(HostStats.Event.REBASE_OFFLOADED);
+    shard.host().stats().add(HostStats.Event.REBASE_OFFLOADED);
     leftWhenLent = rebase.left();
     acceptedWhenLent = journal.accepted();
     acceptingNanos = 0;
@@ -141,7 +141,7 @@ final class RebaseRunner {
 
   private void sliceSoon() {
     Runnable slice = activation.pinned(this::slice);
-    shard.site().chores().addSlice(() -> shard.run(slice));
+    shard.host().chores().addSlice(() -> shard.run(slice));
   }
 
   private void slice() {
@@ -153,9 +153,9 @@ final class RebaseRunner {
   }
 
   private Rebase.Halt advance(long forNanos, int batches) {
-    long beganNanos = shard.site().loop().nanos();
+    long beganNanos = shard.host().loop().nanos();
     Rebase.Halt halt = rebase.advance(forNanos, batches, checkpoints);
-    onLoopNanos += shard.site().slowCalls().spend(beganNanos);
+    onLoopNanos += shard.host().slowCalls().spend(beganNanos);
     return halt;
   }
 
@@ -197,7 +197,7 @@ final class RebaseRunner {
       return;
     }
     if (rebase.takeReadBack(batches)) {
-      shard.site().stats().add(HostStats.Event.SPILLED_BATCH_REBASED, batches.size());
+      shard.host().stats().add(HostStats.Event.SPILLED_BATCH_REBASED, batches.size());
       proceed();
     } else {
       end(Rebase.Halt.SPILLED, true);

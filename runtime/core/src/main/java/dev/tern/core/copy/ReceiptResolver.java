@@ -7,8 +7,8 @@ import dev.tern.core.call.UpdateReceipt;
 import dev.tern.core.call.VerdictRun;
 import dev.tern.core.shard.CallAttempt;
 import dev.tern.core.shard.Shard;
+import dev.tern.core.shard.ShardWitnesses;
 import dev.tern.core.shard.StoredOutcome;
-import dev.tern.core.witness.RollbackDetector;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -58,7 +58,7 @@ record ReceiptResolver(
         memory -> {
           if (memory != null
               && receipt.isOfRepeat()
-              && memory.outdatedIn(shard.site().cluster().topology().era())) {
+              && memory.outdatedIn(shard.host().cluster().topology().era())) {
             attempt.answer(InheritedReceipts.FORGOTTEN);
           } else if (memory != null) {
             tell(attempt, receipt, InheritedReceipts.forReceipt(memory, receipt));
@@ -103,9 +103,9 @@ record ReceiptResolver(
   /** That passes no fence, and a successor may have given the verdict. */
   private void tellTentative(CallAttempt attempt, UpdateReceipt receipt, Answer standing) {
     deliveries.watch(receipt.id(), attempt.from());
-    if (shard.site().cluster().mayBeReplaced()) {
+    if (shard.host().cluster().mayBeReplaced()) {
       attempt.refuse(Answer.Cause.NOT_OWNER, "this host is cut off from its region; call another");
-    } else if (shard.tenure().uncontested()) {
+    } else if (shard.lease().uncontested()) {
       attempt.answer(standing, receipt.issuedAtS());
     } else {
       shard.afterCommit(() -> attempt.answer(standing, receipt.issuedAtS()));
@@ -130,7 +130,7 @@ record ReceiptResolver(
           "this region is leaving, and only its heir can decide this receipt; ask there once it has left");
     } else if (!shard.witnesses().trusted()) {
       // An old store knows as little of an update that was confirmed.
-      attempt.answer(RollbackDetector.UNTRUSTED);
+      attempt.answer(ShardWitnesses.UNTRUSTED);
     } else if (shard.backlog() instanceof Answer.Refused refusal) {
       attempt.answer(refusal);
     } else if (!numbered.admits(call.client())) {

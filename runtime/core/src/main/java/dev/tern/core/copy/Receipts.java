@@ -46,7 +46,7 @@ final class Receipts {
 
   /** Where a named update's outcome is remembered. */
   byte[] key(CallId call) {
-    return StoreKeys.memory(id, shard.site().cluster().region(), call);
+    return StoreKeys.memory(id, shard.host().cluster().region(), call);
   }
 
   /** Whether no attempt before this one can have borne its named id. */
@@ -55,11 +55,11 @@ final class Receipts {
   }
 
   void recall(CallMessage.Call named, Consumer<@Nullable StoredOutcome> then) {
-    shard.memories().recall(key(named.id()), unheardOf(named), copy.pinned(then));
+    shard.outcomes().recall(key(named.id()), unheardOf(named), copy.pinned(then));
   }
 
   void recall(CallId named, Consumer<@Nullable StoredOutcome> then) {
-    shard.memories().recall(key(named), copy.pinned(then));
+    shard.outcomes().recall(key(named), copy.pinned(then));
   }
 
   TentativeAnswers answers() {
@@ -135,14 +135,14 @@ final class Receipts {
    * it cannot be accepted either.
    */
   void lose(CallId call, int method) {
-    shard.site().stats().add(HostStats.Event.UPDATE_LOST);
+    shard.host().stats().add(HostStats.Event.UPDATE_LOST);
     decide(VerdictRun.bare(VerdictRun.Kind.LOST, call, 1), method);
   }
 
   private void decide(VerdictRun run, int method) {
     if (run.first().named()) {
       shard
-          .memories()
+          .outcomes()
           .keep(
               key(run.first()),
               new StoredOutcome(

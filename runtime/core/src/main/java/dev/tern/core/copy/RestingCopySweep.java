@@ -3,7 +3,7 @@ package dev.tern.core.copy;
 import dev.tern.api.Instances;
 import dev.tern.api.spi.ActorType;
 import dev.tern.core.ActorId;
-import dev.tern.core.Catalog;
+import dev.tern.core.schema.Catalog;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.state.StoredState;

@@ -59,7 +59,7 @@ final class RunReadings {
   /** The region's time. */
   long wallMs() {
     if (!inSlice || wallMs == UNREAD) {
-      wallMs = shard.site().regionClock().nowMs();
+      wallMs = shard.host().regionClock().nowMs();
     }
     return wallMs;
   }

@@ -9,10 +9,10 @@ final class SequencerReadClient {
   private SequencerReadClient() {}
 
   static void sendToAll(Shard shard, ActorId actor, long version) {
-    long nowMs = shard.site().loop().millis();
+    long nowMs = shard.host().loop().millis();
     Glance glance = new Glance(actor, shard.nextTicket(), version, shard.epoch(), nowMs);
-    shard.send(shard.site().cluster().region(), glance);
-    shard.site().links().others().stream()
+    shard.send(shard.host().cluster().region(), glance);
+    shard.host().links().others().stream()
         .filter(region -> shard.reaches(region.id()))
         .forEach(region -> shard.send(region.id(), glance));
   }

@@ -47,7 +47,7 @@ final class StoredResults {
     this.shard = shard;
     this.copy = copy;
     this.id = copy.id();
-    this.held = new BudgetShare(shard.site().inboxes());
+    this.held = new BudgetShare(shard.host().inboxes());
   }
 
   static boolean isEntry(byte[] stored) {
@@ -64,7 +64,7 @@ final class StoredResults {
   VerdictPage whole(VerdictPage page) {
     VerdictPage whole = whole(page, pages);
     if (whole.original() != null) {
-      shard.site().stats().add(HostStats.Event.RESULTS_MISSING, page.count());
+      shard.host().stats().add(HostStats.Event.RESULTS_MISSING, page.count());
     }
     return whole;
   }
@@ -79,9 +79,9 @@ final class StoredResults {
     VerdictPage page = VerdictPage.of(results.page());
     if (page.first() <= decided
         || page.last() > accepted
-        || InboxBudget.grantableBytes(shard.site().inboxes()) < 0
-        || shard.site().unconfirmed().halfUsed()
-        || shard.lane().lagMs() > LONGEST_LAG_MS) {
+        || InboxBudget.grantableBytes(shard.host().inboxes()) < 0
+        || shard.host().unconfirmed().halfUsed()
+        || shard.pipeline().lagMs() > LONGEST_LAG_MS) {
       shard.send(results.sender(), new ResultsStored(id, results.ticket(), true));
       return;
     }
@@ -90,7 +90,7 @@ final class StoredResults {
     if (!pages.containsKey(name)) {
       keep(name, page);
       Output value =
-          name.write(shard.site().scratch().truncate(0).writeByte(TAG)).writeBytes(page.bytes());
+          name.write(shard.host().scratch().truncate(0).writeByte(TAG)).writeBytes(page.bytes());
       shard.write(Commit.Operation.PUT, key(name), value.array(), value.size());
     }
     ResultsStored stored = new ResultsStored(id, results.ticket(), false);

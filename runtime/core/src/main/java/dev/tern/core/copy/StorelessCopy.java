@@ -103,7 +103,7 @@ public final class StorelessCopy {
       CopyCallHandler teller,
       CopyMemoryUsage footprint) {
     this.shard = shard;
-    this.loop = shard.site().loop();
+    this.loop = shard.host().loop();
     this.copy = copy;
     this.floor = floor;
     this.journal = journal;
@@ -111,14 +111,14 @@ public final class StorelessCopy {
     this.receipts = receipts;
     this.teller = teller;
     this.footprint = footprint;
-    this.prefix = new ConfirmedPrefix(type, copy.id(), shard.site());
+    this.prefix = new ConfirmedPrefix(type, copy.id(), shard.host());
   }
 
   /** Whether there is room for one more. The copies that were in memory come first. */
   public static boolean fitsIn(Shard shard) {
-    return !shard.site().reads().swamped()
+    return !shard.host().reads().swamped()
         && shard.backlog() == null
-        && !shard.site().copyMemory().awake().halfUsed();
+        && !shard.host().copyMemory().awake().halfUsed();
   }
 
   /** Takes a call and returns true, or returns false if it should wait for the copy as well. */
@@ -179,7 +179,7 @@ public final class StorelessCopy {
       stuck = true;
       return false;
     }
-    shard.lapses().unsaved().show(copy.id(), next.version());
+    shard.missedPushes().unsaved().show(copy.id(), next.version());
     floor.raise(next.sequencer(), next.version(), next.position(), state);
     view = rebased;
     glimpse = next;
@@ -233,7 +233,7 @@ public final class StorelessCopy {
       view = StorelessView.of(loop, prefix.instantiate(), List.of());
     }
     boolean mayShow = !floor.awaitsNeighbour() || aCallIsShortOfTime();
-    if (view != null && shard.tenure().uncontested() && mayShow) {
+    if (view != null && shard.lease().uncontested() && mayShow) {
       List<CallAttempt> due = List.copyOf(waiting);
       waiting.clear();
       for (CallAttempt attempt : due) {
@@ -264,7 +264,7 @@ public final class StorelessCopy {
 
   /** A region that has joined again may have shown the actor before it left. */
   private boolean neverShown() {
-    Cluster cluster = shard.site().cluster();
+    Cluster cluster = shard.host().cluster();
     return shard.meta().storedCopies().surelyLacks(copy.id())
         && ViewFloor.of(shard, copy.id()) == null
         && cluster.topology().previousIncarnation(cluster.region()) == 0
@@ -275,7 +275,7 @@ public final class StorelessCopy {
     if (attempt.answered()) {
       return;
     }
-    shard.site().stats().add(HostStats.Event.STAND_IN_SERVED);
+    shard.host().stats().add(HostStats.Event.STAND_IN_SERVED);
     Answer answer = attempt.isQuery() ? query(attempt) : update(attempt);
     if (attempt.isQuery()) {
       receipts.show(attempt, answer);
@@ -299,8 +299,8 @@ public final class StorelessCopy {
           source.query(
               call.method(),
               call.arguments(),
-              shard.site().regionClock().nowMs(),
-              shard.site().loop().random());
+              shard.host().regionClock().nowMs(),
+              shard.host().loop().random());
     }
     if (teller.runs().pauseIfStopped(source, attempt)) {
       return StopCause.REFUSAL;
@@ -337,7 +337,7 @@ public final class StorelessCopy {
     if (objection != null) {
       return objection;
     }
-    RecordedUpdate update = attempt.toJournal(shard.site().regionClock().nowMs());
+    RecordedUpdate update = attempt.toJournal(shard.host().regionClock().nowMs());
     LiveState state = view().state();
     Answer outcome = state.unreadable();
     outcome = outcome != null ? outcome : state.refusalOfArguments(update);
@@ -358,8 +358,8 @@ public final class StorelessCopy {
       return false;
     }
     return call.id().named()
-        ? !shard.site().unjournaledKeys().include(call)
-            && shard.memories().surelyAbsent(receipts.key(call.id()), Receipts.unheardOf(call))
+        ? !shard.host().unjournaledKeys().include(call)
+            && shard.outcomes().surelyAbsent(receipts.key(call.id()), Receipts.unheardOf(call))
         : position != null && !call.repeated() && !numbered.mayKnow(call.id().client());
   }
 
@@ -396,7 +396,7 @@ public final class StorelessCopy {
   }
 
   private @Nullable Answer objection(CallAttempt attempt) {
-    return shard.site().quarantine().objection(attempt) instanceof Answer banned
+    return shard.host().bans().objection(attempt) instanceof Answer banned
         ? banned
         : teller.runs().paused() ? StopCause.REFUSAL : null;
   }

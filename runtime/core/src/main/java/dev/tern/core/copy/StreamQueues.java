@@ -52,10 +52,10 @@ final class StreamQueues {
       step.end();
       return;
     }
-    shard.site().stats().add(HostStats.Event.UPDATE_AWAITED_TURN);
+    shard.host().stats().add(HostStats.Event.UPDATE_AWAITED_TURN);
     byStream
         .computeIfAbsent(stream, _ -> new ArrayDeque<>())
-        .add(new Entry(attempt, step, shard.site().loop().millis()));
+        .add(new Entry(attempt, step, shard.host().loop().millis()));
   }
 
   /** Ends the waits that have lasted too long. */
@@ -74,10 +74,10 @@ final class StreamQueues {
     }
     for (Entry head = queue.peek(); head != null; head = queue.peek()) {
       if (!head.attempt().answered() && !head.step().tryServe()) {
-        if (queue.size() == 1 || shard.site().loop().millis() - head.arrivedMs() < LOOKUP_WAIT_MS) {
+        if (queue.size() == 1 || shard.host().loop().millis() - head.arrivedMs() < LOOKUP_WAIT_MS) {
           return;
         }
-        shard.site().stats().add(HostStats.Event.OUTCOME_READ_GIVEN_UP);
+        shard.host().stats().add(HostStats.Event.OUTCOME_READ_GIVEN_UP);
         head.attempt().answer(LOOKUP_GIVEN_UP);
       }
       queue.remove().step().end();

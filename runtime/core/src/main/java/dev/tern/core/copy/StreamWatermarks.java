@@ -96,7 +96,7 @@ final class StreamWatermarks {
     Mark mark = find(position.stream());
     if (position.mayOvertake() && (mark == null || dateOfNote(mark.raisedAtS) < dateOfNote(nowS))) {
       shard
-          .memories()
+          .outcomes()
           .keep(noteKey(shard, actor, position), new StoredOutcome(dateOfNote(nowS), 0, NOTE));
     }
   }
@@ -108,12 +108,12 @@ final class StreamWatermarks {
   /** Whether the stored copy of an actor is known to have no mark of a position's stream. */
   static boolean noneStored(Shard shard, ActorId actor, StreamPosition position) {
     return !shard.meta().mayHaveUnnotedMarks()
-        && shard.memories().surelyAbsent(noteKey(shard, actor, position), false);
+        && shard.outcomes().surelyAbsent(noteKey(shard, actor, position), false);
   }
 
   private static byte[] noteKey(Shard shard, ActorId actor, StreamPosition position) {
     CallId id = CallId.numbered(position.stream(), ID_OF_NOTE);
-    return StoreKeys.memory(actor, shard.site().cluster().region(), id);
+    return StoreKeys.memory(actor, shard.host().cluster().region(), id);
   }
 
   /** Writes the marks that the open batch has raised, because it is being closed. */

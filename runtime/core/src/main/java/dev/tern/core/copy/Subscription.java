@@ -84,7 +84,7 @@ final class Subscription {
   Subscription(Shard shard, ActorId id) {
     this.shard = shard;
     this.id = id;
-    this.activatedAtMs = shard.site().loop().millis();
+    this.activatedAtMs = shard.host().loop().millis();
   }
 
   void restore(CopyHeader header) {
@@ -93,8 +93,8 @@ final class Subscription {
     current = number != 0;
     currentAtWallS = header.currentAtWallS();
     // Pushes may have waited all this while for the store.
-    boolean loadedLate = shard.site().loop().millis() - activatedAtMs >= Cluster.OUTAGE_MS;
-    missedPush = loadedLate ? shard.nextTicket() : shard.lapses().lastDroppedPush();
+    boolean loadedLate = shard.host().loop().millis() - activatedAtMs >= Cluster.OUTAGE_MS;
+    missedPush = loadedLate ? shard.nextTicket() : shard.missedPushes().lastDroppedPush();
   }
 
   long activatedAtMs() {
@@ -135,7 +135,8 @@ final class Subscription {
     if (number == 0) {
       number = shard.nextTicket();
       // An earlier host, or its stand-in, may have shown a state that it never saved.
-      mayHaveGoneBack = shard.epoch() > 1 && !shard.lapses().owed().none(id) && mayBeUnsaved();
+      mayHaveGoneBack =
+          shard.epoch() > 1 && !shard.missedPushes().owed().none(id) && mayBeUnsaved();
       beginAsking(version);
     }
   }
@@ -148,13 +149,13 @@ final class Subscription {
       mayHaveGoneBack =
           number < shard.ticketBeforeEpoch()
               && mayHaveBeenOwed()
-              && shard.site().cluster().heardFrom(region());
+              && shard.host().cluster().heardFrom(region());
       beginAsking(version);
     }
   }
 
   private void beginAsking(long version) {
-    long nowMs = shard.site().loop().millis();
+    long nowMs = shard.host().loop().millis();
     waitsUntilMs = nowMs + COLD_WAIT_MS;
     retry.restart(nowMs);
     ask(version);
@@ -167,7 +168,7 @@ final class Subscription {
 
   /** Gives a sequencer that has only just been found its full time. */
   void waitAfresh() {
-    waitsUntilMs = shard.site().loop().millis() + COLD_WAIT_MS;
+    waitsUntilMs = shard.host().loop().millis() + COLD_WAIT_MS;
   }
 
   /** A call had better time out than be shown less than an earlier host showed. */
@@ -178,7 +179,7 @@ final class Subscription {
   }
 
   private boolean mayBeUnsaved() {
-    return shard.lapses().unsaved().mayInclude(id);
+    return shard.missedPushes().unsaved().mayInclude(id);
   }
 
   /** Whether the region's last view may be an earlier host's, and beyond what the store had. */
@@ -190,7 +191,7 @@ final class Subscription {
   void served() {
     if (!served) {
       served = true;
-      shard.lapses().unsaved().settle(id);
+      shard.missedPushes().unsaved().settle(id);
     }
   }
 
@@ -237,7 +238,7 @@ final class Subscription {
     shownCurrentAtWallS = NOT_BEHIND;
     if (mayHaveGoneBack && !renewing) {
       mayHaveGoneBack = false;
-      shard.lapses().unsaved().settle(id);
+      shard.missedPushes().unsaved().settle(id);
     }
   }
 
@@ -263,12 +264,12 @@ final class Subscription {
       return true;
     }
     return (settling || ((!current || mayHaveGoneBack) && mayAnswer()))
-        && shard.site().loop().millis() < waitsUntilMs;
+        && shard.host().loop().millis() < waitsUntilMs;
   }
 
   private boolean mayAnswer() {
     return sequencer.region() == 0
-        ? !notHere || !shard.site().links().cutOff(shard.number())
+        ? !notHere || !shard.host().links().cutOff(shard.number())
         : reachable();
   }
 
@@ -282,13 +283,13 @@ final class Subscription {
    * was last known to be current.
    */
   private long receivedStaleMs() {
-    return current && !inDoubt() && shard.site().cluster().heardFrom(region())
+    return current && !inDoubt() && shard.host().cluster().heardFrom(region())
         ? lateNewsMs()
         : sinceMs(currentAtWallS);
   }
 
   private long lateNewsMs() {
-    long outageMs = shard.site().links().outageMs(region(), shard.number());
+    long outageMs = shard.host().links().outageMs(region(), shard.number());
     long ageMs = newsAgeMs();
     return outageMs == 0 && ageMs < Cluster.LATE_NEWS_MS
         ? 0
@@ -296,7 +297,7 @@ final class Subscription {
   }
 
   private long newsAgeMs() {
-    return shard.site().cluster().newsAgeMs(region(), shard.number());
+    return shard.host().cluster().newsAgeMs(region(), shard.number());
   }
 
   /** How long ago news that comes now may have been confirmed, though all is well. */
@@ -305,7 +306,7 @@ final class Subscription {
   }
 
   private long sinceMs(long wallS) {
-    return Math.max(1, shard.site().regionClock().nowMs() - 1000 * wallS);
+    return Math.max(1, shard.host().regionClock().nowMs() - 1000 * wallS);
   }
 
   private boolean inDoubt() {
@@ -315,19 +316,21 @@ final class Subscription {
 
   /** Whether a push may have been due as the epoch began. A restore may have forgotten the copy. */
   private boolean mayHaveBeenOwed() {
-    return sequencer.era() < shard.site().cluster().topology().era()
-        || !shard.lapses().owed().none(id);
+    return sequencer.era() < shard.host().cluster().topology().era()
+        || !shard.missedPushes().owed().none(id);
   }
 
   private long lastLapse() {
-    long lapse = Math.max(missedPush, shard.lapses().lastOutage(region()));
+    long lapse = Math.max(missedPush, shard.missedPushes().lastOutage(region()));
     int left = sequencer.region();
-    return left == 0 || left == region() ? lapse : Math.max(lapse, shard.lapses().lastOutage(left));
+    return left == 0 || left == region()
+        ? lapse
+        : Math.max(lapse, shard.missedPushes().lastOutage(left));
   }
 
   long currentAtWallS() {
     return receivedStaleMs() == 0
-        ? (shard.site().regionClock().nowMs() - underWayMs()) / 1000
+        ? (shard.host().regionClock().nowMs() - underWayMs()) / 1000
         : currentAtWallS;
   }
 
@@ -347,11 +350,11 @@ final class Subscription {
   private boolean searchHeldUp() {
     return awaited()
         && sequencer.region() == 0
-        && (shard.lane().lagMs() > CommitPipeline.SLOW_MS || shard.storeTrouble() != null);
+        && (shard.pipeline().lagMs() > CommitPipeline.SLOW_MS || shard.storeTrouble() != null);
   }
 
   void reportGap(long version) {
-    long nowMs = shard.site().loop().millis();
+    long nowMs = shard.host().loop().millis();
     if (nowMs >= nextGapReportMs) {
       nextGapReportMs = nowMs + GAP_REPORT_EVERY_MS;
       ask(version);
@@ -360,7 +363,7 @@ final class Subscription {
 
   void ask(long version) {
     askedHost = host();
-    glancesAtMs = shard.site().loop().millis() + OWN_SEARCH_MS;
+    glancesAtMs = shard.host().loop().millis() + OWN_SEARCH_MS;
     askedUnder = Math.max(askedUnder, number);
     if (askedUnder < lastLapse()) {
       askedUnder = shard.nextTicket();
@@ -370,7 +373,7 @@ final class Subscription {
 
   /** What was sent to an earlier host of the sequencer's shard may be lost. */
   private @Nullable Peer host() {
-    return shard.site().cluster().owner(region(), shard.number());
+    return shard.host().cluster().owner(region(), shard.number());
   }
 
   boolean reachable() {
@@ -396,7 +399,7 @@ final class Subscription {
   /** Returns whether the sequencer is in this shard, and has taken a batch of the open commit. */
   boolean offer(UpdateBatch batch) {
     return current
-        && sequencer.region() == shard.site().cluster().region()
+        && sequencer.region() == shard.host().cluster().region()
         && shard.offer(new Submit(id, number, batch.bytes()));
   }
 
@@ -418,7 +421,7 @@ final class Subscription {
    * With no better idea, the region's own shard is asked. It finds the sequencer, or becomes it.
    */
   int region() {
-    Cluster cluster = shard.site().cluster();
+    Cluster cluster = shard.host().cluster();
     return sequencer.region() == 0
         ? cluster.region()
         : cluster.topology().successor(sequencer.region());

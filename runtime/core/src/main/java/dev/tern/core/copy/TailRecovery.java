@@ -3,9 +3,9 @@ package dev.tern.core.copy;
 import dev.tern.api.Instances;
 import dev.tern.api.spi.ActorType;
 import dev.tern.core.ActorId;
-import dev.tern.core.Catalog;
 import dev.tern.core.activation.Activations;
 import dev.tern.core.mirror.JournalMirror;
+import dev.tern.core.schema.Catalog;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.store.Store;
 import java.util.ArrayList;
@@ -43,7 +43,7 @@ public final class TailRecovery {
       long lastLoss = shard.acceptedLosses() * Store.EPOCHS_BETWEEN_LOSSES;
       long fromEpoch = Math.max(lastLoss, shard.witnesses().lastEpochThatWrote());
       shard
-          .site()
+          .host()
           .mirror()
           .fetch(shard.number(), fromEpoch, shard.epoch(), tail -> shard.run(() -> take(tail)));
     }
@@ -98,7 +98,7 @@ public final class TailRecovery {
   /** The store may have had every part already, and then no copy's commit releases them. */
   private void releaseOnceStored() {
     long commit = shard.openCommit();
-    shard.afterCommit(() -> shard.site().mirror().stored(shard.number(), shard.epoch(), commit));
+    shard.afterCommit(() -> shard.host().mirror().stored(shard.number(), shard.epoch(), commit));
   }
 
   private void finish() {

@@ -92,25 +92,27 @@ final class TentativeAnswers {
     }
 
     boolean late(long nowMs) {
-      return nowMs - beganMs >= CommitPipeline.SLOW_MS || nowMs >= hurryAtMs || shard.lane().late();
+      return nowMs - beganMs >= CommitPipeline.SLOW_MS
+          || nowMs >= hurryAtMs
+          || shard.pipeline().late();
     }
 
     boolean mayLeave(long nowMs) {
       return withNeighbour
           || (offered && nowMs >= hurryAtMs)
-          || (declined && (storeProvedSlow || shard.lane().slow() || storeIsOfNoUse(nowMs)));
+          || (declined && (storeProvedSlow || shard.pipeline().slow() || storeIsOfNoUse(nowMs)));
     }
 
     boolean mayLeaveUnplaced(long nowMs) {
       return storeIsOfNoUse(nowMs)
-          || (shard.lane().slow()
-              && shard.site().unjournaledKeys().canBeNotedAbroad(shard.number()));
+          || (shard.pipeline().slow()
+              && shard.host().unjournaledKeys().canBeNotedAbroad(shard.number()));
     }
 
     boolean storeIsOfNoUse(long nowMs) {
       return nowMs >= Math.min(hurryAtMs, beganMs + JOURNAL_WAIT_MS)
           || commit == NO_COMMIT
-          || shard.lane().stalled();
+          || shard.pipeline().stalled();
     }
 
     void send(List<Held> answers) {
@@ -120,7 +122,7 @@ final class TentativeAnswers {
 
     void send(Held it) {
       if (!journaled()
-          && shard.site().unjournaledKeys().answering(it.attempt().call()) instanceof Long hash) {
+          && shard.host().unjournaledKeys().answering(it.attempt().call()) instanceof Long hash) {
         noted.add(new NotedKey(hash, this));
       }
       it.attempt().answer(it.answer(), it.issuedAtS());
@@ -154,8 +156,8 @@ final class TentativeAnswers {
 
   TentativeAnswers(Shard shard, ActorId id) {
     this.shard = shard;
-    this.loop = shard.site().loop();
-    this.mirror = shard.site().mirror();
+    this.loop = shard.host().loop();
+    this.mirror = shard.host().mirror();
     this.id = id;
   }
 
@@ -282,7 +284,7 @@ final class TentativeAnswers {
       hashes.add(noted.remove().hash());
     }
     if (!hashes.isEmpty()) {
-      shard.site().unjournaledKeys().journaled(shard.number(), hashes);
+      shard.host().unjournaledKeys().journaled(shard.number(), hashes);
     }
     giveWhatIsDue();
     if (newest != null && newest.journaled()) {
@@ -293,7 +295,7 @@ final class TentativeAnswers {
   private void giveWhatIsDue() {
     long nowMs = loop.millis();
     while (groups.peek() instanceof Group oldest
-        && (oldest.journaled() || (oldest.mayLeave(nowMs) && shard.tenure().held()))) {
+        && (oldest.journaled() || (oldest.mayLeave(nowMs) && shard.lease().held()))) {
       groups.remove();
       if (!oldest.offered) {
         unoffered.remove();
@@ -304,7 +306,7 @@ final class TentativeAnswers {
       }
     }
     while (awaitingStore.peek() instanceof Group oldest
-        && (oldest.journaled() || (oldest.mayLeaveUnplaced(nowMs) && shard.tenure().held()))) {
+        && (oldest.journaled() || (oldest.mayLeaveUnplaced(nowMs) && shard.lease().held()))) {
       awaitingStore.remove();
       oldest.send(oldest.heldForStore);
     }
@@ -333,7 +335,7 @@ final class TentativeAnswers {
         && !group.mayLeave(nowMs)) {
       group.checksAtMs = nowMs + CHECK_AGAIN_MS;
       shard
-          .lane()
+          .pipeline()
           .probe(
               shard,
               () -> {

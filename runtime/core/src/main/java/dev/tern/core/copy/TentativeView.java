@@ -118,7 +118,7 @@ final class TentativeView implements RebaseRunner.Listener {
       Supplier<LiveState> prefix,
       Runnable rebased) {
     this.shard = shard;
-    this.loop = shard.site().loop();
+    this.loop = shard.host().loop();
     this.activation = activation;
     this.journal = journal;
     this.subscription = subscription;
@@ -182,7 +182,7 @@ final class TentativeView implements RebaseRunner.Listener {
 
   /** No later than the prefix of the latest rebase was last known to be current. */
   long latestCurrentAtWallMs() {
-    return shard.site().regionClock().nowMs() - (loop.millis() - rebaseCurrentAtMs);
+    return shard.host().regionClock().nowMs() - (loop.millis() - rebaseCurrentAtMs);
   }
 
   /** Whether the view rests on a prefix that has this version, if there is a view. */
@@ -242,7 +242,7 @@ final class TentativeView implements RebaseRunner.Listener {
   /** Has the first view built from a stored one, unless the prefix overtakes that first. */
   void startFrom(ViewSnapshot stored, boolean behind, Supplier<TentativeState> state) {
     snapshot = new Start(stored.basis().contained(), stored.position(), news, state);
-    long ageMs = shard.site().regionClock().nowMs() - stored.currentAtWallMs();
+    long ageMs = shard.host().regionClock().nowMs() - stored.currentAtWallMs();
     rebaseCurrentAtMs = loop.millis() - Math.max(0, ageMs);
     noneShownBeyondSnapshot = behind;
     if (behind) {
@@ -328,11 +328,11 @@ final class TentativeView implements RebaseRunner.Listener {
     }
     if (outdated
         && !journal.isEmpty()
-        && (view != null || setBack() || !shard.site().copyMemory().crowded())
+        && (view != null || setBack() || !shard.host().copyMemory().crowded())
         && running == null
         && nowMs >= restUntilMs
         && (view == null || journal.contains(unfinishable))) {
-      shard.site().stats().add(HostStats.Event.SHADOW_REBASE);
+      shard.host().stats().add(HostStats.Event.SHADOW_REBASE);
       begin().proceed();
     }
   }
@@ -436,7 +436,7 @@ final class TentativeView implements RebaseRunner.Listener {
       leftOut += view == null ? 1 : 0;
       unfinishable = view == null ? 0 : spoiled.position();
     }
-    shard.site().stats().add(HostStats.Event.REBASE_STOPPED);
+    shard.host().stats().add(HostStats.Event.REBASE_STOPPED);
     stoppedRebases = during == StopCause.During.METHOD ? 1 : stoppedRebases + 1;
     checkpointStopped |= during == StopCause.During.SAVING;
     int doublings = Math.min(stoppedRebases + Math.clamp(leftOut - 2, 0, 4), 10);

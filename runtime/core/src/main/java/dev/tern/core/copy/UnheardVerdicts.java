@@ -47,14 +47,14 @@ public final class UnheardVerdicts {
   }
 
   void sent(Peer caller, ActorId actor, CallId id, Answer verdict) {
-    ByteBudget tracking = shard.site().tracking();
+    ByteBudget tracking = shard.host().tracking();
     if (!chosenByCaller(id) || tracking.usedBytes() > tracking.limitBytes() / BUDGET_DIVISOR) {
       return;
     }
     if (byCaller.isEmpty()) {
       shard.schedule(LOOK_EVERY_MS, this::look);
     }
-    Sent sent = new Sent(actor, id, trimmed(verdict), era(), shard.site().loop().millis());
+    Sent sent = new Sent(actor, id, trimmed(verdict), era(), shard.host().loop().millis());
     shard.tracking().take(sent.weightBytes());
     byCaller.computeIfAbsent(caller, _ -> new ArrayDeque<>(1)).add(sent);
   }
@@ -75,13 +75,13 @@ public final class UnheardVerdicts {
   /** Answers for a receipt whose key has expired. The key may have been used again since. */
   void recall(UpdateReceipt receipt, Consumer<Answer> then) {
     shard
-        .memories()
+        .outcomes()
         .recall(
             key(receipt.actor(), receipt.id()),
             kept ->
                 then.accept(
                     kept != null
-                            && receipt.region() == shard.site().cluster().region()
+                            && receipt.region() == shard.host().cluster().region()
                             && receipt.issuedAtS() <= kept.keptAtS()
                             && !kept.outdatedIn(era())
                         ? InheritedReceipts.forReceipt(kept)
@@ -108,7 +108,7 @@ public final class UnheardVerdicts {
     if (!shard.sealed() && UntakenVerdicts.haveRoom(shard)) {
       StoredOutcome outcome =
           new StoredOutcome(shard.clockS(), 0, verdict, era, StoredOutcome.Term.LASTING);
-      shard.memories().keep(key(actor, id), outcome);
+      shard.outcomes().keep(key(actor, id), outcome);
     }
   }
 
@@ -124,17 +124,17 @@ public final class UnheardVerdicts {
   }
 
   private void dropOlder(ArrayDeque<Sent> held, long ageMs) {
-    long beforeMs = shard.site().loop().millis() - ageMs;
+    long beforeMs = shard.host().loop().millis() - ageMs;
     while (!held.isEmpty() && held.element().atMs() < beforeMs) {
       shard.tracking().take(-held.remove().weightBytes());
     }
   }
 
   private int era() {
-    return shard.site().cluster().topology().era();
+    return shard.host().cluster().topology().era();
   }
 
   private byte[] key(ActorId actor, CallId id) {
-    return StoreKeys.memory(actor, shard.site().cluster().region(), id.withClient(~id.client()));
+    return StoreKeys.memory(actor, shard.host().cluster().region(), id.withClient(~id.client()));
   }
 }

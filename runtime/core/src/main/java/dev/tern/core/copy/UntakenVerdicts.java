@@ -39,7 +39,7 @@ record UntakenVerdicts(Shard shard, ActorId actor, int region) {
   }
 
   UntakenVerdicts(Shard shard, ActorId actor) {
-    this(shard, actor, shard.site().cluster().region());
+    this(shard, actor, shard.host().cluster().region());
   }
 
   /** Answers for a numbered receipt that no account remembers, also one of a region that left. */
@@ -56,7 +56,7 @@ record UntakenVerdicts(Shard shard, ActorId actor, int region) {
   }
 
   static boolean haveRoom(Shard shard) {
-    ByteBudget filters = shard.site().keyFilters();
+    ByteBudget filters = shard.host().keyFilters();
     return filters.usedBytes() <= filters.limitBytes() / BUDGET_DIVISOR && !shard.batchFull();
   }
 
@@ -78,7 +78,7 @@ record UntakenVerdicts(Shard shard, ActorId actor, int region) {
           Answer carrier = new Answer.Confirmed(0, page.toBytes());
           StoredOutcome memory =
               new StoredOutcome(shard.clockS(), 0, carrier, 0, StoredOutcome.Term.LASTING);
-          shard.memories().keep(key(source, runs.getFirst().first().client(), span), memory);
+          shard.outcomes().keep(key(source, runs.getFirst().first().client(), span), memory);
         });
   }
 

@@ -80,7 +80,7 @@ final class VerdictArchive {
 
   /** Adds one client's sorted runs to the open batch, which must also get the copy's header. */
   void add(List<VerdictRun> runs) {
-    shard.site().stats().add(HostStats.Event.VERDICTS_ARCHIVED, runs.size());
+    shard.host().stats().add(HostStats.Event.VERDICTS_ARCHIVED, runs.size());
     append(runs, true);
     append(runs, false);
     // A read that began before now will not find these.
@@ -96,7 +96,7 @@ final class VerdictArchive {
   /** Whether some read has taken longer than a call can wait. */
   boolean overdue() {
     return !reading.isEmpty()
-        && shard.site().loop().millis() - reading.getFirst().askedMs > OVERDUE_MS;
+        && shard.host().loop().millis() - reading.getFirst().askedMs > OVERDUE_MS;
   }
 
   /** Reads the page of a number, and up to so many in all. The excerpt is good for that turn. */
@@ -109,8 +109,8 @@ final class VerdictArchive {
         return;
       }
     }
-    shard.site().stats().add(HostStats.Event.ARCHIVE_READ);
-    Excerpt excerpt = new Excerpt(account.client, start, end, shard.site().loop().millis());
+    shard.host().stats().add(HostStats.Event.ARCHIVE_READ);
+    Excerpt excerpt = new Excerpt(account.client, start, end, shard.host().loop().millis());
     excerpt.waiting.add(then);
     reading.add(excerpt);
     for (Extent extent : account.extents()) {
@@ -226,7 +226,7 @@ final class VerdictArchive {
 
   private void append(List<VerdictRun> runs, boolean confirmations) {
     List<VerdictRun> alike = runs.stream().filter(it -> it.confirmed() == confirmations).toList();
-    Output page = shard.site().scratch().truncate(0);
+    Output page = shard.host().scratch().truncate(0);
     for (int i = 0; i < alike.size(); i++) {
       VerdictRun run = alike.get(i);
       long span = VerdictRun.spanOf(run.start());

@@ -223,7 +223,7 @@ final class VerdictStore {
       account.noteDate(shard.forgotten().dateMs());
     }
     if (run.confirmed()) {
-      Topology topology = shard.site().cluster().topology();
+      Topology topology = shard.host().cluster().topology();
       int era = topology.era();
       account.confirmingIn(actorsEra, era == 0 || topology.recovering() ? 0 : era);
     }
@@ -294,14 +294,14 @@ final class VerdictStore {
           accounts.all().removeIf(it -> forgets && closeInHeader(it, nowS));
           if (pages.wants(accounts.all().size())) {
             accounts.moveTo(
-                pages, it -> queued.lowest(it) != Long.MAX_VALUE, shard.site().scratch());
+                pages, it -> queued.lowest(it) != Long.MAX_VALUE, shard.host().scratch());
           }
         },
         client -> closeInPage(client, nowS));
     int share =
         Math.clamp(
             VERDICTS_IN_HEADER / (accounts.all().size() + 1), 2, ClientVerdicts.MOST_IN_HEADER);
-    int mostInHeader = shard.site().queued().exceeded() ? 0 : share;
+    int mostInHeader = shard.host().queued().exceeded() ? 0 : share;
     for (ClientVerdicts account : accounts.all()) {
       pinIfBequeathing(account);
       List<VerdictRun> overflow = account.takeOverflow(mostInHeader);
@@ -358,7 +358,7 @@ final class VerdictStore {
 
   private void replay(Track track, ClientVerdicts account, long start, @Nullable Excerpt excerpt) {
     // The track may have waited among many, for the copy or for its archive.
-    if (shard.site().tracking().exceeded()) {
+    if (shard.host().tracking().exceeded()) {
       return;
     }
     VerdictRuns archived = excerpt == null ? null : excerpt.runs;
@@ -429,8 +429,8 @@ final class VerdictStore {
       end++;
     }
     boolean lost = wouldBeKept(track, account, start);
-    shard.site().stats().add(HostStats.Event.UPDATE_LOST, lost ? end - start : 0);
-    shard.site().stats().add(HostStats.Event.OUTCOME_FORGOTTEN, lost ? 0 : end - start);
+    shard.host().stats().add(HostStats.Event.UPDATE_LOST, lost ? end - start : 0);
+    shard.host().stats().add(HostStats.Event.OUTCOME_FORGOTTEN, lost ? 0 : end - start);
     // Unknown is kept too, or an account that has grown since would seem to vouch for them.
     return VerdictRun.bare(
         lost ? Kind.LOST : Kind.UNKNOWN,

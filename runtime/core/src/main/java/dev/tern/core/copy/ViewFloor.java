@@ -32,7 +32,7 @@ final class ViewFloor {
 
   /** The state that was last shown unsaved, if the store is not known to have it. */
   static @Nullable ShownState of(Shard shard, ActorId id) {
-    return shard.site().mirror().shown(id) instanceof ShownState it
+    return shard.host().mirror().shown(id) instanceof ShownState it
             && it.acceptedLosses() == shard.acceptedLosses()
         ? it
         : null;
@@ -49,7 +49,7 @@ final class ViewFloor {
   void raise(Location sequencer, long version, long position, byte[] state) {
     long offer = ++offers;
     ShownState shown = new ShownState(id, shard.epoch(), sequencer, version, position, state);
-    shard.site().mirror().offer(shown, _ -> shard.run(() -> endWait(offer)));
+    shard.host().mirror().offer(shown, _ -> shard.run(() -> endWait(offer)));
   }
 
   boolean awaitsNeighbour() {
@@ -59,7 +59,7 @@ final class ViewFloor {
   /** Says that the store has this version. */
   void saved(Location sequencer, long version) {
     if (of(shard, id) instanceof ShownState it && !it.isBeyond(sequencer.era(), version)) {
-      shard.site().mirror().saved(it);
+      shard.host().mirror().saved(it);
     }
   }
 

@@ -46,9 +46,9 @@ record ViewSnapshot(
         basis, in.readLong(), in.readVarLong(), in.readVarLong(), in.readBytes(), in.readBytes());
   }
 
-  TentativeState instantiate(HostContext site, ActorType<?> type, ActorId id) {
+  TentativeState instantiate(HostContext host, ActorType<?> type, ActorId id) {
     return new TentativeState(
-        site.instantiate(type, id, state, version), basis.version(), basis.contained());
+        host.instantiate(type, id, state, version), basis.version(), basis.contained());
   }
 
   byte[] toBytes() {

@@ -107,11 +107,11 @@ final class ViewSnapshots {
     journal.ids().removeAll(in);
     journal.ids().logRemovals(true);
     view.startFrom(
-        snapshot, found.outlivedNews, () -> snapshot.instantiate(shard.site(), type, copy.id()));
+        snapshot, found.outlivedNews, () -> snapshot.instantiate(shard.host(), type, copy.id()));
     coveredBytes = journal.totalBytes();
     lastBytes = entry.length;
     news = view.news();
-    shard.site().stats().add(HostStats.Event.VIEW_RESTORED);
+    shard.host().stats().add(HostStats.Event.VIEW_RESTORED);
     return StoreKeys.outbox(StoreKeys.Role.COPY, copy.id(), 0, snapshot.position() + 1);
   }
 
@@ -172,7 +172,7 @@ final class ViewSnapshots {
   }
 
   private boolean storeHasTime() {
-    return shard.backlog() == null && !shard.lane().slow();
+    return shard.backlog() == null && !shard.pipeline().slow();
   }
 
   private boolean isDue(TentativeState state) {
@@ -182,7 +182,7 @@ final class ViewSnapshots {
   }
 
   private long leastJournalBytes(long snapshotBytes) {
-    long usualBytes = shard.site().thresholds().storedViewBytes();
+    long usualBytes = shard.host().thresholds().storedViewBytes();
     return Math.max(usualBytes, usualBytes * snapshotBytes / USUAL_BYTES);
   }
 
@@ -250,13 +250,13 @@ final class ViewSnapshots {
     }
     append(taken, decided.toBytes());
     replaceBy(taken);
-    shard.site().stats().add(HostStats.Event.VIEW_STORED);
+    shard.host().stats().add(HostStats.Event.VIEW_STORED);
   }
 
   private void append(Taken to, byte[] decided) {
     if (!to.outlivedNews && !to.basis.equals(basis.get())) {
       to.outlivedNews = true;
-      shard.site().stats().add(HostStats.Event.VIEW_OUTLIVED_NEWS);
+      shard.host().stats().add(HostStats.Event.VIEW_OUTLIVED_NEWS);
     }
     to.appendedBytes += decided.length;
     if (decided.length > 0) {

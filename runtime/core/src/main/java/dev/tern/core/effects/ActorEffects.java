@@ -118,8 +118,8 @@ public final class ActorEffects {
     this.mailbag = new OutgoingLetters(post, id, activation, seat, dead, this::want);
     this.letterbox = new IncomingLetters(shard, type);
     this.turns = new LetterRunner(shard, id, seat);
-    this.room = new TimerRoom(shard.site().ticking(), activation, isHosted ? type : null, seat);
-    this.waiting = new WaitingRoom(shard.site(), activation, room::weigh, mailbag::triedAll);
+    this.room = new TimerRoom(shard.host().ticking(), activation, isHosted ? type : null, seat);
+    this.waiting = new WaitingRoom(shard.host(), activation, room::weigh, mailbag::triedAll);
     this.agenda = new Reminders(post, id, room, this::remindersAreDue);
     this.expiry = new ActorExpiry(shard, type, id, agenda);
     this.timers = new ActorTimers(shard, activation, this::want);
@@ -211,7 +211,7 @@ public final class ActorEffects {
         }
         case Effect.LaterDeletion(long delayMs) -> expiry.deleteAfter(delayMs);
         case Effect.Deletion _ -> {
-          shard.site().stats().add(HostStats.Event.ACTOR_DELETED);
+          shard.host().stats().add(HostStats.Event.ACTOR_DELETED);
           timers.clear();
           agenda.clear();
           expiry.deleted();
@@ -447,12 +447,12 @@ public final class ActorEffects {
       return;
     }
     wanted = false;
-    EffectTimeSlice time = shard.site().effectsTime();
-    if (shard.batchFull() || time.spent() || shard.site().slowCalls().turnIsSpent()) {
+    EffectTimeSlice time = shard.host().effectsTime();
+    if (shard.batchFull() || time.spent() || shard.host().slowCalls().turnIsSpent()) {
       shard.afterCommit(activation.pinned(this::want));
       return;
     }
-    beganNanos = shard.site().loop().nanos();
+    beganNanos = shard.host().loop().nanos();
     if (trades != null) {
       trades.settle();
     }
@@ -464,7 +464,7 @@ public final class ActorEffects {
       pursue();
     }
     time.charge(beganNanos);
-    shard.site().slowCalls().spend(beganNanos);
+    shard.host().slowCalls().spend(beganNanos);
   }
 
   private void runDue() {
@@ -510,7 +510,7 @@ public final class ActorEffects {
   boolean mayFire(boolean first) {
     return !shard.batchFull()
         && pauseMs() == 0
-        && (first || shard.site().loop().nanos() - beganNanos < EffectTimeSlice.SLICE_NANOS);
+        && (first || shard.host().loop().nanos() - beganNanos < EffectTimeSlice.SLICE_NANOS);
   }
 
   private long pauseMs() {
@@ -541,6 +541,6 @@ public final class ActorEffects {
   }
 
   private long wallMs() {
-    return shard.site().regionClock().nowMs();
+    return shard.host().regionClock().nowMs();
   }
 }

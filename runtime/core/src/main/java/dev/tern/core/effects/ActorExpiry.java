@@ -178,6 +178,6 @@ final class ActorExpiry {
   }
 
   private long wallMs() {
-    return shard.site().regionClock().nowMs();
+    return shard.host().regionClock().nowMs();
   }
 }

@@ -49,8 +49,8 @@ final class ActorTimers {
   }
 
   private Reminder asReminder(Running it) {
-    long leftMs = Math.max(0, it.endsMs() - shard.site().loop().millis());
-    long dueMs = shard.site().regionClock().nowMs() + leftMs;
+    long leftMs = Math.max(0, it.endsMs() - shard.host().loop().millis());
+    long dueMs = shard.host().regionClock().nowMs() + leftMs;
     return new Reminder(it.timer().name(), dueMs, leftMs, it.timer().letter());
   }
 
@@ -68,9 +68,9 @@ final class ActorTimers {
           due.put(timer.name(), timer);
           onDue.run();
         };
-    Loop.Timer clock = shard.site().loop().scheduleMs(timer.delayMs(), () -> shard.run(ranOut));
+    Loop.Timer clock = shard.host().loop().scheduleMs(timer.delayMs(), () -> shard.run(ranOut));
     running.put(
-        timer.name(), new Running(timer, clock, shard.site().loop().millis() + timer.delayMs()));
+        timer.name(), new Running(timer, clock, shard.host().loop().millis() + timer.delayMs()));
     weightBytes += timer.weightBytes();
   }
 

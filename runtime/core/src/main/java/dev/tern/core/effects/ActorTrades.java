@@ -145,7 +145,7 @@ final class ActorTrades implements TradingActor {
       coordinator.begin(
           call.id(),
           parts,
-          shard.site().regionClock().nowMs(),
+          shard.host().regionClock().nowMs(),
           attempt.player(),
           new Attempt(attempt));
     }
@@ -164,7 +164,7 @@ final class ActorTrades implements TradingActor {
       case TradeMessage.Apply it -> participant.receive(it, new Attempt(attempt));
       case TradeMessage.Abort it -> participant.receive(it, new Attempt(attempt));
       case TradeMessage.Inquiry it -> {
-        shard.site().stats().add(HostStats.Event.TRADE_INQUIRY);
+        shard.host().stats().add(HostStats.Event.TRADE_INQUIRY);
         coordinator.receive(it, new Attempt(attempt));
       }
     }
@@ -213,12 +213,12 @@ final class ActorTrades implements TradingActor {
 
   @Override
   public long nowMs() {
-    return shard.site().loop().millis();
+    return shard.host().loop().millis();
   }
 
   @Override
   public long randomName() {
-    return shard.site().loop().random().nextLong();
+    return shard.host().loop().random().nextLong();
   }
 
   @Override
@@ -262,14 +262,14 @@ final class ActorTrades implements TradingActor {
    * @param mailbag keeps each part that fails now, and each letter that one may have sent before
    */
   void redo(List<TradeRecord> missed, OutgoingLetters mailbag) {
-    long beganNanos = shard.site().loop().nanos();
+    long beganNanos = shard.host().loop().nanos();
     for (TradeRecord trade : missed) {
       TradeRecord.Share own = trade.shareOf(id());
-      long agoMs = trade.ageMs(shard.site().regionClock().nowMs());
+      long agoMs = trade.ageMs(shard.host().regionClock().nowMs());
       if (participant.releaseFor(trade) instanceof byte[] held) {
         change(held, asked -> mailbag.setLettersAside(asked, agoMs));
       } else if (own.canRunAgain()) {
-        if (shard.site().loop().nanos() - beganNanos < LONGEST_REDO_NANOS && runAgain(trade)) {
+        if (shard.host().loop().nanos() - beganNanos < LONGEST_REDO_NANOS && runAgain(trade)) {
           effects.take(mailbag.setLettersAside(seat.live().takeEffects(), agoMs), seat.live());
         } else {
           mailbag.rejected(
@@ -304,7 +304,7 @@ final class ActorTrades implements TradingActor {
   private void keep(TradeRecord trade) {
     Answer kept = new Answer.Confirmed(++recorded, trade.toBytes());
     shard
-        .memories()
+        .outcomes()
         .keep(
             StoreKeys.trade(id(), recorded),
             new StoredOutcome(
@@ -348,7 +348,7 @@ final class ActorTrades implements TradingActor {
                   .withView(View.LATEST),
               answered);
     } else {
-      shard.site().loop().execute(() -> answered.accept(OTHER_BUILD));
+      shard.host().loop().execute(() -> answered.accept(OTHER_BUILD));
     }
   }
 
@@ -420,7 +420,7 @@ final class ActorTrades implements TradingActor {
     @Override
     public Answer remember(Answer.@Nullable Rejected failure) {
       shard
-          .site()
+          .host()
           .stats()
           .add(failure == null ? HostStats.Event.TRADE_MADE : HostStats.Event.TRADE_REJECTED);
       Answer outcome =

@@ -8,7 +8,7 @@ import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
 import dev.tern.core.effects.DeadLetterOrder.Action;
 import dev.tern.core.effects.DeadLetterOrder.Report;
-import dev.tern.core.quarantine.Quarantine;
+import dev.tern.core.shard.Bans;
 import dev.tern.core.shard.CallAttempt;
 import dev.tern.core.shard.HostStats;
 import dev.tern.core.state.Effect.Reminder;
@@ -71,7 +71,7 @@ final class DeadLetters {
     if (letters.isEmpty()) {
       return FailedSends.NONE;
     }
-    int regions = post.shard().site().cluster().topology().regions().size();
+    int regions = post.shard().host().cluster().topology().regions().size();
     if (byMethod == null || byMethod.regions() != regions) {
       byMethod = new FailedSends(regions);
       for (DeadLetter dead : letters) {
@@ -90,7 +90,7 @@ final class DeadLetters {
           post.describe(dead.letter()),
           dead.cause().phrase());
     }
-    post.shard().site().stats().add(HostStats.Event.LETTER_DEAD);
+    post.shard().host().stats().add(HostStats.Event.LETTER_DEAD);
     letters.add(dead.failed());
     byMethod = null;
     weightBytes += dead.letter().weightBytes();
@@ -106,18 +106,16 @@ final class DeadLetters {
 
   /** Whether one of the actor's own reminders or timers must wait for the end of a ban. */
   boolean holds(Send own) {
-    return quarantine().active()
-        && own.to().equals(id)
-        && quarantine().holds(callerOf(own), id, own.method());
+    return bans().active() && own.to().equals(id) && bans().holds(callerOf(own), id, own.method());
   }
 
   /** Brings the list of held reminders up to date. */
   void listHeld(Reminders agenda) {
-    if (!quarantine().active() && post.deadLetters().total() == 0) {
+    if (!bans().active() && post.deadLetters().total() == 0) {
       return;
     }
     List<DeadLetter> held = new ArrayList<>(0);
-    long nowMs = post.shard().site().regionClock().nowMs();
+    long nowMs = post.shard().host().regionClock().nowMs();
     for (Reminder it = agenda.dueAfter(null, nowMs); it != null; it = agenda.dueAfter(it, nowMs)) {
       if (holds(it.letter())) {
         held.add(new DeadLetter(0, it.dueMs(), DeadLetter.Cause.HELD, it.letter()));
@@ -185,10 +183,10 @@ final class DeadLetters {
     }
     for (Send letter : take(matched)) {
       if (order.action() == Action.RETRY) {
-        post.shard().site().stats().add(HostStats.Event.DEAD_LETTER_RETRIED);
+        post.shard().host().stats().add(HostStats.Event.DEAD_LETTER_RETRIED);
         resend.accept(letter);
       } else {
-        post.shard().site().stats().add(HostStats.Event.DEAD_LETTER_DROPPED);
+        post.shard().host().stats().add(HostStats.Event.DEAD_LETTER_DROPPED);
       }
     }
     return new Report(matched.size(), List.of());
@@ -214,11 +212,11 @@ final class DeadLetters {
   }
 
   private String callerOf(Send letter) {
-    return quarantine().callerOf(letter.player(), id, letter.to());
+    return bans().callerOf(letter.player(), id, letter.to());
   }
 
-  private Quarantine quarantine() {
-    return post.shard().site().quarantine();
+  private Bans bans() {
+    return post.shard().host().bans();
   }
 
   private int listed() {

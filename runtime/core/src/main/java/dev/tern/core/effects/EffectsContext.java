@@ -4,7 +4,7 @@ import dev.tern.api.Tern;
 import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.ActorType;
 import dev.tern.core.ActorId;
-import dev.tern.core.Catalog;
+import dev.tern.core.schema.Catalog;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.state.Effect.Send;
 

@@ -71,7 +71,7 @@ final class IncomingLetters {
    * @return whether it applied letters, all of which may have had a turn that a restore undid
    */
   boolean open(LetterRunner turns, int era, ToLongFunction<LetterBatch> roomBytes) {
-    long wallMs = shard.site().loop().wallMs();
+    long wallMs = shard.host().loop().wallMs();
     senders.forget(wallMs);
     List<LetterRunner.Turn> fresh = freshLetters(roomBytes);
     List<LetterRunner.Turn> repeated = era == 0 ? List.of() : perhapsRepeated(fresh, era);
@@ -89,7 +89,7 @@ final class IncomingLetters {
     }
     for (Arrival arrival : arrivals) {
       LetterBatch.Acknowledgement answer = senders.acknowledge(arrival.delivery(), wallMs);
-      shard.site().stats().add(HostStats.Event.DELIVERY_RESTAMPED, answer.restampMs() == 0 ? 0 : 1);
+      shard.host().stats().add(HostStats.Event.DELIVERY_RESTAMPED, answer.restampMs() == 0 ? 0 : 1);
       arrival.attempt().answerAfterCommit(new Answer.Confirmed(0, answer.toBytes()));
     }
     arrivals.clear();
@@ -112,7 +112,7 @@ final class IncomingLetters {
   }
 
   void write(Output out) {
-    senders.forget(shard.site().loop().wallMs());
+    senders.forget(shard.host().loop().wallMs());
     senders.write(out);
   }
 
@@ -126,7 +126,7 @@ final class IncomingLetters {
       LetterBatch delivery = arrival.delivery();
       List<LetterBatch.Item> fresh = senders.admit(delivery);
       shard
-          .site()
+          .host()
           .stats()
           .add(HostStats.Event.LETTER_REPEATED, delivery.items().size() - fresh.size());
       if (!fresh.isEmpty() && heard.add(delivery.from())) {

@@ -4,7 +4,7 @@ import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
-import dev.tern.core.quarantine.Quarantine;
+import dev.tern.core.shard.Bans;
 import dev.tern.core.shard.EffectTimeSlice;
 import dev.tern.core.shard.ReplayingRunner;
 import dev.tern.core.shard.Shard;
@@ -71,7 +71,7 @@ final class LetterRunner {
       answers = run(turns, passes);
     }
     if (passes.culprit() >= 0) {
-      quarantine().letterStopped(passes.convict(callerOf(turns.get(passes.culprit()))));
+      bans().letterStopped(passes.convict(callerOf(turns.get(passes.culprit()))));
     }
     return answers;
   }
@@ -96,9 +96,7 @@ final class LetterRunner {
     for (Turn turn : turns) {
       Answer answer = stalled.get(turn.from());
       answer = answer != null ? answer : passes.withheld(answers.size(), live);
-      if (answer == null
-          && quarantine().active()
-          && quarantine().delays(callerOf(turn), id, turn.method())) {
+      if (answer == null && bans().active() && bans().delays(callerOf(turn), id, turn.method())) {
         answer = QUARANTINED;
       }
       if (answer == null) {
@@ -118,7 +116,7 @@ final class LetterRunner {
   }
 
   private String callerOf(Turn turn) {
-    return quarantine().callerOf(turn.player(), turn.from(), id);
+    return bans().callerOf(turn.player(), turn.from(), id);
   }
 
   /** A reminder that repeats must not be for ever the player's who happened to start it. */
@@ -126,8 +124,8 @@ final class LetterRunner {
     return new LetterOrigin(turn.from().equals(id) ? "" : turn.player());
   }
 
-  private Quarantine quarantine() {
-    return shard.site().quarantine();
+  private Bans bans() {
+    return shard.host().bans();
   }
 
   private RecordedUpdate update(Turn turn) {
@@ -135,7 +133,7 @@ final class LetterRunner {
         CallId.numbered(turn.from().hashCode(), turn.number()),
         turn.method(),
         Request.ANY_VERSION,
-        shard.site().regionClock().nowMs(),
+        shard.host().regionClock().nowMs(),
         turn.arguments(),
         0,
         turn.arguments().length);

@@ -84,10 +84,10 @@ final class MisdatedAlarms {
 
   /** A step back that has yet to last may itself be the mistake. */
   private boolean clockInDoubt() {
-    return shard.site().regionClock().inDoubt();
+    return shard.host().regionClock().inDoubt();
   }
 
   private long nowMs() {
-    return shard.site().regionClock().nowMs();
+    return shard.host().regionClock().nowMs();
   }
 }

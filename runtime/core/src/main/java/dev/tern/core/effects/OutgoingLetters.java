@@ -146,9 +146,9 @@ final class OutgoingLetters {
 
   /** Adds a letter. The header must be saved in the same turn. */
   void add(Send letter) {
-    shard.site().stats().add(HostStats.Event.LETTER_SENT);
+    shard.host().stats().add(HostStats.Event.LETTER_SENT);
     weightBytes += letter.weightBytes();
-    long wallMs = shard.site().loop().wallMs();
+    long wallMs = shard.host().loop().wallMs();
     LetterChannel channel = channels.computeIfAbsent(letter.to(), LetterChannel::new);
     channel.add(nextNumber(), letter, wallMs);
     changed(channel);
@@ -166,7 +166,7 @@ final class OutgoingLetters {
 
   /** Passes all that the actor may have used before a restore or an accepted loss took it back. */
   private void skipLostNumbers() {
-    int era = Math.max(seat.location().era(), shard.site().cluster().topology().era());
+    int era = Math.max(seat.location().era(), shard.host().cluster().topology().era());
     lastNumber = Math.max(lastNumber, (long) era << ERA_SHIFT);
     if (losses < shard.acceptedLosses()) {
       lastNumber += (shard.acceptedLosses() - losses) * NUMBERS_A_LOSS;
@@ -180,7 +180,7 @@ final class OutgoingLetters {
    */
   void createdForLeaver() {
     skipLostNumbers();
-    lastNumber += shard.site().cluster().region() * (Store.MAX_LOSSES + 1) * NUMBERS_A_LOSS;
+    lastNumber += shard.host().cluster().region() * (Store.MAX_LOSSES + 1) * NUMBERS_A_LOSS;
   }
 
   /** Says that the letters here may have had their turns, in a past that a restore has undone. */
@@ -195,7 +195,7 @@ final class OutgoingLetters {
    * @param agoMs the longest that the earlier run may lie back
    */
   List<Effect> setLettersAside(List<Effect> asked, long agoMs) {
-    long nowMs = shard.site().regionClock().nowMs();
+    long nowMs = shard.host().regionClock().nowMs();
     List<Effect> left = new ArrayList<>();
     for (Effect effect : asked) {
       switch (effect) {
@@ -226,13 +226,13 @@ final class OutgoingLetters {
   void rejected(Send letter, DeadLetter.@Nullable Cause cause) {
     Send otherwise = letter.otherwise();
     if (otherwise != null && cause != DeadLetter.Cause.RESTORED) {
-      shard.site().stats().add(HostStats.Event.LETTER_REPLACED);
+      shard.host().stats().add(HostStats.Event.LETTER_REPLACED);
       add(otherwise.causedBy(letter.player()));
     } else if (cause != null || letter.doubt() == Send.Doubt.OWED) {
       DeadLetter.Cause why = cause != null ? cause : DeadLetter.Cause.RESTORED;
-      dead.add(new DeadLetter(nextNumber(), shard.site().loop().wallMs(), why, letter));
+      dead.add(new DeadLetter(nextNumber(), shard.host().loop().wallMs(), why, letter));
     } else {
-      shard.site().stats().add(HostStats.Event.LETTER_DROPPED);
+      shard.host().stats().add(HostStats.Event.LETTER_DROPPED);
       LOG.info(
           "{} rejected a letter from {}; use orElse to act on that",
           post.describe(letter),
@@ -243,7 +243,7 @@ final class OutgoingLetters {
   /** Returns whether there were any, in which case the header must be saved in the same turn. */
   boolean takeReplies() {
     List<LetterChannel.Outcome> outcomes = new ArrayList<>();
-    long nowMs = shard.site().loop().millis();
+    long nowMs = shard.host().loop().millis();
     for (Reply reply : replies) {
       LetterChannel channel = reply.channel();
       weightBytes -= channel.weightBytes();
@@ -280,7 +280,7 @@ final class OutgoingLetters {
     if (sendsNothing()) {
       return;
     }
-    long nowMs = shard.site().loop().millis();
+    long nowMs = shard.host().loop().millis();
     for (LetterChannel channel : channels.values()) {
       if (underWay == MAX_UNDER_WAY) {
         return;
@@ -354,7 +354,7 @@ final class OutgoingLetters {
   }
 
   private void deliver(ActorType<?> type, LetterChannel channel, LetterBatch delivery) {
-    if (shard.site().cluster().topology().lacks(channel.to.birthRegion())) {
+    if (shard.host().cluster().topology().lacks(channel.to.birthRegion())) {
       returnIfNoSuchRegion(channel, delivery);
       return;
     }
@@ -372,13 +372,13 @@ final class OutgoingLetters {
     Consumer<Boolean> checked =
         neverJoined -> {
           if (neverJoined) {
-            shard.site().stats().add(HostStats.Event.LETTER_MISADDRESSED, sent.items().size());
+            shard.host().stats().add(HostStats.Event.LETTER_MISADDRESSED, sent.items().size());
             acknowledged(channel, sent, Acknowledgement.rejecting(sent));
           } else {
             failed(channel);
           }
         };
-    shard.site().regionCheck().neverJoined(channel.to.birthRegion(), activation.pinned(checked));
+    shard.host().regionCheck().neverJoined(channel.to.birthRegion(), activation.pinned(checked));
   }
 
   /**
@@ -404,8 +404,8 @@ final class OutgoingLetters {
 
   private void failed(LetterChannel channel) {
     underWay--;
-    shard.site().stats().add(HostStats.Event.DELIVERY_FAILED);
-    channel.failed(shard.site().loop().millis());
+    shard.host().stats().add(HostStats.Event.DELIVERY_FAILED);
+    channel.failed(shard.host().loop().millis());
     changed(channel);
     // To the back, or thousands that keep failing would take every place from those behind them.
     channels.put(channel.to, channels.remove(channel.to));

@@ -75,7 +75,7 @@ record OwnLetters(
     for (; fired < FIRINGS_A_TURN && timers.anyDue() && effects.mayFire(fired == 0); fired++) {
       Effect.Timer timer = timers.takeDue();
       if (fire(timer.letter(), false, 0)) {
-        shard.site().stats().add(HostStats.Event.TIMER_FIRED);
+        shard.host().stats().add(HostStats.Event.TIMER_FIRED);
       } else {
         timers.start(new Effect.Timer(timer.name(), TRY_AGAIN_MS, timer.letter()));
       }
@@ -133,7 +133,7 @@ record OwnLetters(
       return joinAgain(due);
     }
     boolean fired = fire(due.letter(), due.schedule() != null, mayHaveRunAgoMs(due));
-    shard.site().stats().add(HostStats.Event.REMINDER_FIRED, fired ? 1 : 0);
+    shard.host().stats().add(HostStats.Event.REMINDER_FIRED, fired ? 1 : 0);
     return fired;
   }
 
@@ -163,7 +163,7 @@ record OwnLetters(
   /** Actors that wait for one thing try again at different times, or one would take each chance. */
   private long nextTryMs(Reminder waiting, boolean progressed) {
     long nowMs = wallMs();
-    long retryMs = nowMs + shard.site().loop().random().nextInt(TRY_AGAIN_MS / 10, TRY_AGAIN_MS);
+    long retryMs = nowMs + shard.host().loop().random().nextInt(TRY_AGAIN_MS / 10, TRY_AGAIN_MS);
     return agenda.firstAfter(waiting) instanceof Reminder next
             && (progressed || next.dueMs() > nowMs)
         ? Math.min(retryMs, next.dueMs())
@@ -242,6 +242,6 @@ record OwnLetters(
   }
 
   private long wallMs() {
-    return shard.site().regionClock().nowMs();
+    return shard.host().regionClock().nowMs();
   }
 }

@@ -225,6 +225,6 @@ final class PresenceLeases {
   }
 
   private long nowMs() {
-    return post.shard().site().regionClock().nowMs();
+    return post.shard().host().regionClock().nowMs();
   }
 }

@@ -70,7 +70,7 @@ public final class ReminderIndex {
 
   public ReminderIndex(Shard shard, Bell bell) {
     this.shard = shard;
-    this.loop = shard.site().loop();
+    this.loop = shard.host().loop();
     this.bell = bell;
     this.openedAtMs = loop.millis();
     this.misdated = new MisdatedAlarms(shard, bell);
@@ -111,7 +111,7 @@ public final class ReminderIndex {
     if (!sweeping && earliestMs != NEVER) {
       long restMs = Math.max(restUntilMs, loop.millis()) - loop.millis();
       long sleepMs =
-          Math.clamp(earliestMs - shard.site().regionClock().nowMs(), restMs, LONGEST_SLEEP_MS);
+          Math.clamp(earliestMs - shard.host().regionClock().nowMs(), restMs, LONGEST_SLEEP_MS);
       sleep = loop.scheduleMs(sleepMs, () -> shard.run(this::wake));
     }
   }
@@ -119,7 +119,7 @@ public final class ReminderIndex {
   private void wake() {
     shard.meta().saveClockIfAheadS(UNSAVED_CLOCK_S);
     misdated.check();
-    if (earliestMs > shard.site().regionClock().nowMs()) {
+    if (earliestMs > shard.host().regionClock().nowMs()) {
       sleep();
       return;
     }
@@ -138,7 +138,7 @@ public final class ReminderIndex {
   }
 
   private void ringDue(Store.Page page) {
-    long wallMs = shard.site().regionClock().nowMs();
+    long wallMs = shard.host().regionClock().nowMs();
     List<byte[]> keys = page.entries().stream().map(Store.Entry::key).toList();
     if (!keys.isEmpty() && Arrays.equals(keys.getFirst(), MisdatedAlarms.LATEST_KEY)) {
       misdated.foundLatest(page.entries().getFirst().value());
@@ -153,7 +153,7 @@ public final class ReminderIndex {
         due.size() == keys.size() && page.more()
             ? () -> shard.afterCommit(() -> goOnAfter(page.entries().getLast().key()))
             : this::endSweep;
-    shard.site().stats().add(HostStats.Event.ALARM_RUNG, due.size());
+    shard.host().stats().add(HostStats.Event.ALARM_RUNG, due.size());
     bell.ringAll(due, next);
   }
 

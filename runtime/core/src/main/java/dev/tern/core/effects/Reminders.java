@@ -85,12 +85,12 @@ final class Reminders {
   /** Adds what an update asked for. If the clock may be behind, the delay is also counted down. */
   void set(Reminder asked) {
     cancel(asked.name());
-    if (asked.schedule() == null && shard.site().regionClock().inDoubt()) {
+    if (asked.schedule() == null && shard.host().regionClock().inDoubt()) {
       add(asked.withTermEnd(shard.clock().nowMs() + asked.termEndMs()));
       // Or the next host's clock would start from long before the term began.
       shard.meta().saveClockIfAheadS(1);
     } else {
-      long nowMs = shard.site().regionClock().nowMs();
+      long nowMs = shard.host().regionClock().nowMs();
       add(calendar.toSet(asked.withTermEnd(Reminder.NO_TERM), nowMs));
     }
     if (asked.isTick() && alarmMs != NO_ALARM) {
@@ -101,7 +101,7 @@ final class Reminders {
 
   /** Call this once all that some updates asked for has been set or cancelled. */
   void endUpdates() {
-    calendar.endUpdates(shard.site().regionClock().nowMs());
+    calendar.endUpdates(shard.host().regionClock().nowMs());
     keepAlarm();
   }
 
@@ -143,7 +143,7 @@ final class Reminders {
 
   void cancel(String name) {
     if (find(name) instanceof Reminder it) {
-      calendar.noteEnded(it, shard.site().regionClock().nowMs());
+      calendar.noteEnded(it, shard.host().regionClock().nowMs());
       remove(name);
     }
   }
@@ -195,14 +195,14 @@ final class Reminders {
   void resetAlarm(long notBeforeMs) {
     clearAlarm();
     if (!repeating.isEmpty()) {
-      pullBackRepeating(shard.site().regionClock().nowMs());
+      pullBackRepeating(shard.host().regionClock().nowMs());
     }
     if (!ticks.isEmpty() && room.claim()) {
       startTimer(Math.max(byTime.first().dueMs(), notBeforeMs));
     } else if (!byTime.isEmpty()) {
       if (!ticks.isEmpty()) {
-        pullBackTicks(shard.site().regionClock().nowMs());
-        shard.site().stats().add(HostStats.Event.TICK_PUT_AWAY);
+        pullBackTicks(shard.host().regionClock().nowMs());
+        shard.host().stats().add(HostStats.Event.TICK_PUT_AWAY);
       }
       alarmMs = Math.max(firstAlarmMs(), notBeforeMs);
       alarms.set(id, alarmMs, !repeating.isEmpty() || !ticks.isEmpty());
@@ -230,7 +230,7 @@ final class Reminders {
    * has just fired early.
    */
   private void pullBackRepeating(long nowMs) {
-    if (shard.site().regionClock().inDoubt()) {
+    if (shard.host().regionClock().inDoubt()) {
       return;
     }
     boolean clockMayHaveGoneBack = nowMs < lookedAtClockMs;
@@ -270,17 +270,17 @@ final class Reminders {
   }
 
   private void startTimer(long atMs) {
-    long nowMs = shard.site().regionClock().nowMs();
+    long nowMs = shard.host().regionClock().nowMs();
     timerMs = pullBackTicks(nowMs) ? byTime.first().dueMs() : atMs;
     timer =
         shard
-            .site()
+            .host()
             .loop()
             .scheduleMs(Math.max(0, timerMs - nowMs), () -> shard.run(this::timerRanOut));
   }
 
   private void timerRanOut() {
-    if (shard.site().regionClock().nowMs() < timerMs) {
+    if (shard.host().regionClock().nowMs() < timerMs) {
       startTimer(timerMs);
     } else {
       onDue.run();

@@ -42,11 +42,11 @@ final class WaitingRoom {
 
   /** {@code scales} weighs the actor's objects, which is too slow for every letter. */
   WaitingRoom(
-      HostContext site, Activation activation, LongSupplier scales, BooleanSupplier triedAll) {
-    this.turns = site.retrying();
+      HostContext host, Activation activation, LongSupplier scales, BooleanSupplier triedAll) {
+    this.turns = host.retrying();
     this.triedAll = triedAll;
-    this.loop = site.loop();
-    this.budget = site.waiting();
+    this.loop = host.loop();
+    this.budget = host.waiting();
     this.activation = activation;
     this.scales = scales;
   }

@@ -54,7 +54,7 @@ final class ChangeLookup {
     this.read = read;
     this.then = then;
     this.log = shard.meta().changeLogs().of(attempt.call().actor().type());
-    this.untilMs = shard.site().loop().millis() + LOOK_FOR_MS;
+    this.untilMs = shard.host().loop().millis() + LOOK_FOR_MS;
     this.roomBytes = read.roomBytes();
   }
 
@@ -97,7 +97,7 @@ final class ChangeLookup {
         break;
       } else if (ownership.homes().atHand(actor)) {
         ownership.visit(actor, home -> offer(home.row()));
-      } else if (rows.isEmpty() || shard.site().loop().millis() < untilMs) {
+      } else if (rows.isEmpty() || shard.host().loop().millis() < untilMs) {
         readStored(actor);
         return;
       } else {
@@ -167,6 +167,6 @@ final class ChangeLookup {
   }
 
   private Lineage lineage() {
-    return Lineage.of(shard.site().cluster().topology());
+    return Lineage.of(shard.host().cluster().topology());
   }
 }

@@ -13,7 +13,7 @@ final class CopyRefusals {
   static Answer.@Nullable Refused ofLoads(Shard shard, boolean dormant) {
     return shard.loadTrouble() instanceof Answer.Refused trouble
         ? trouble
-        : shard.site().copyMemory().refusalToLoad(dormant);
+        : shard.host().copyMemory().refusalToLoad(dormant);
   }
 
   /** A copy's answers pass no fence. */

@@ -13,11 +13,11 @@ import dev.tern.core.store.Store;
 final class FenceFailureLatch {
   private static final int ASK_AGAIN_MS = 200;
 
-  private final HostContext site;
+  private final HostContext context;
   private boolean raised;
 
-  FenceFailureLatch(HostContext site) {
-    this.site = site;
+  FenceFailureLatch(HostContext context) {
+    this.context = context;
   }
 
   boolean raised() {
@@ -35,13 +35,13 @@ final class FenceFailureLatch {
   private void ask(int shard) {
     Output batch = new Output(16);
     Commit.addBatch(batch, shard, 1, 0, new Output(0));
-    Store store = site.store();
+    Store store = context.store();
     store.commit(
         Store.groupOf(shard, store.groups()),
         new Commit(batch.toBytes()),
         result -> {
           if (result instanceof Result.Failed) {
-            site.loop().scheduleMs(ASK_AGAIN_MS, () -> ask(shard));
+            context.loop().scheduleMs(ASK_AGAIN_MS, () -> ask(shard));
           } else {
             raised = false;
           }

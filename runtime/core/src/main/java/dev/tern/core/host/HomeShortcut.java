@@ -2,7 +2,6 @@ package dev.tern.core.host;
 
 import dev.tern.api.Instances;
 import dev.tern.api.spi.ActorType;
-import dev.tern.core.Catalog;
 import dev.tern.core.activation.Activations;
 import dev.tern.core.copy.Copy;
 import dev.tern.core.link.ShardMessage;
@@ -10,6 +9,7 @@ import dev.tern.core.link.ShardMessage.Push;
 import dev.tern.core.link.ShardMessage.Submit;
 import dev.tern.core.ownership.Ownership;
 import dev.tern.core.ownership.OwnershipRecord;
+import dev.tern.core.schema.Catalog;
 import dev.tern.core.sequencer.Sequencer;
 import dev.tern.core.shard.Shard;
 
@@ -25,7 +25,7 @@ record HomeShortcut(Shard shard, Catalog catalog, Ownership ownership, Activatio
     if (!(catalog.type(message.actor().type()) instanceof ActorType<?> type)
         || type.instances() != Instances.MULTI
         || !shard.witnesses().trusted()
-        || shard.site().cluster().topology().lost(shard.site().cluster().region())
+        || shard.host().cluster().topology().lost(shard.host().cluster().region())
         || shard.storeTrouble() != null) {
       return false;
     }

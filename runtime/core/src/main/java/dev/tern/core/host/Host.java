@@ -3,7 +3,6 @@ package dev.tern.core.host;
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
-import dev.tern.core.Catalog;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.caller.Caller;
 import dev.tern.core.caller.CallerSettings;
@@ -24,6 +23,7 @@ import dev.tern.core.port.Protocol;
 import dev.tern.core.quarantine.Quarantine;
 import dev.tern.core.recovery.RecoveryHandler;
 import dev.tern.core.recovery.RecoveryMessage;
+import dev.tern.core.schema.Catalog;
 import dev.tern.core.schema.Schema;
 import dev.tern.core.shard.ByteBudget;
 import dev.tern.core.shard.CircuitBreaker;
@@ -76,7 +76,9 @@ public final class Host implements ShardHost {
   /** Room for about 3,000 unfinished tasks. */
   private static final long LEAST_TASK_MARK_BYTES = 2 << 20;
 
-  private final HostContext site;
+  private final HostContext context;
+  private final CommitMarkGossip marks;
+  private final Quarantine quarantine;
   private final Catalog catalog;
   private final HostCallers callers;
   private final CallMeters meters;
@@ -107,7 +109,10 @@ public final class Host implements ShardHost {
     RegionLinks links = new RegionLinks(loop, cluster, standby.gate(), this::receiveOwn);
     PendingWork chores =
         new PendingWork(loop, () -> links.sent() + stats.count(HostStats.Event.ACTOR_LOADED));
-    site =
+    marks =
+        new CommitMarkGossip(loop, network, cluster, standby.gate(), store::mayFailOverToALateCopy);
+    quarantine = new Quarantine(loop, network, cluster, catalog, stats);
+    context =
         new HostContext(
             loop,
             store,
@@ -115,8 +120,7 @@ public final class Host implements ShardHost {
             cluster,
             standby,
             links,
-            new CommitMarkGossip(
-                loop, network, cluster, standby.gate(), store::mayFailOverToALateCopy),
+            marks,
             chores,
             new PendingReads(loop),
             new CircuitBreaker(loop),
@@ -129,7 +133,7 @@ public final class Host implements ShardHost {
             new WallClocks(loop),
             stats,
             new ActorFailures(loop::wallMs),
-            new Quarantine(loop, network, cluster, catalog, stats),
+            quarantine,
             new UnjournaledKeys(loop, network, cluster),
             new JournalMirror(
                 loop, withNeeds, cluster, Math.max(memory / 32, LEAST_WORKING_BYTES / 2)),
@@ -160,12 +164,12 @@ public final class Host implements ShardHost {
             new Caller(loop, network, cluster, CallerSettings.withinHost()),
             Caller.forActors(loop, withNeeds, cluster),
             withNeeds);
-    slots = new HostedShards(site, settings, new Landlord());
-    site.reads().afterEach(slots::makeRoom);
+    slots = new HostedShards(context, settings, new Landlord());
+    context.reads().afterEach(slots::makeRoom);
     ByteBudget unanswered = work.part(LEAST_WORKING_BYTES);
     ByteBudget watched = work.part(Math.max(memory / 16, LEAST_WORKING_BYTES));
-    door = new HostDispatcher(site, catalog, slots, callers, meters, unanswered, watched);
-    CallPrefetch calls = new CallPrefetch(loop, slots, site.resting(), door::receive);
+    door = new HostDispatcher(context, catalog, slots, callers, meters, unanswered, watched);
+    CallPrefetch calls = new CallPrefetch(loop, slots, context.resting(), door::receive);
     withNeeds.listenPlainly(
         Protocol.CALL,
         (from, in) -> {
@@ -176,7 +180,7 @@ public final class Host implements ShardHost {
         Protocol.SHARD, (from, message) -> door.receive(from, ShardEnvelope.read(message)));
     RecoveryHandler desk =
         new RecoveryHandler(
-            site,
+            context,
             catalog,
             shard -> slots.serving(shard) instanceof OpenShard it ? it.contents() : null);
     network.listen(
@@ -188,7 +192,7 @@ public final class Host implements ShardHost {
 
   /** For a node's first host, which is the one that its neighbours tell their marks. */
   public void keepMarksOn(CommitMarkStorage disk) {
-    site.marks().keepOn(disk);
+    marks.keepOn(disk);
   }
 
   /** Asks for no shard that has another owner until the node's replicas have caught up. */
@@ -202,19 +206,19 @@ public final class Host implements ShardHost {
   }
 
   public StandbyGate standbyGate() {
-    return site.standby().gate();
+    return context.standby().gate();
   }
 
   public HostStats stats() {
-    return site.stats();
+    return context.stats();
   }
 
   public ActorFailures failures() {
-    return site.failures();
+    return context.failures();
   }
 
   public Quarantine quarantine() {
-    return site.quarantine();
+    return quarantine;
   }
 
   public CallMeters meters() {
@@ -226,23 +230,23 @@ public final class Host implements ShardHost {
    * elsewhere.
    */
   public void inspect(ActorId actor, Consumer<ActorInspection> then) {
-    slots.deliver(actor.shard(), tenancy -> tenancy.inspect(actor, then));
+    slots.deliver(actor.shard(), openShard -> openShard.inspect(actor, then));
   }
 
   /** The bytes that idle actors take. Other threads may read it loosely, as they may the next. */
   public long restingBytes() {
-    return site.resting().usedBytes();
+    return context.resting().usedBytes();
   }
 
   /** The bytes of tentative updates that wait in memory for their sequencers. */
   public long queuedBytes() {
-    return site.queued().usedBytes() + site.inboxes().usedBytes();
+    return context.queued().usedBytes() + context.inboxes().usedBytes();
   }
 
   /** For simulations: takes room as others' batches and writes would, or gives it back. */
   public void occupy(long inboxBytes, long unconfirmedBytes) {
-    site.inboxes().take(inboxBytes);
-    site.unconfirmed().take(unconfirmedBytes);
+    context.inboxes().take(inboxBytes);
+    context.unconfirmed().take(unconfirmedBytes);
   }
 
   /** How many actors, copies and pointers are at rest in memory. */
@@ -305,9 +309,9 @@ public final class Host implements ShardHost {
    * durable, and never if the shard is lost first.
    */
   public void dropStuckTask(String id, Consumer<List<StuckTask>> then) {
-    for (OpenShard tenancy : slots.serving().toList()) {
-      if (tenancy.tasks().drop(id) instanceof StuckTask dropped) {
-        tenancy.shard().afterCommit(() -> then.accept(List.of(dropped)));
+    for (OpenShard openShard : slots.serving().toList()) {
+      if (openShard.tasks().drop(id) instanceof StuckTask dropped) {
+        openShard.shard().afterCommit(() -> then.accept(List.of(dropped)));
         return;
       }
     }
@@ -317,7 +321,7 @@ public final class Host implements ShardHost {
   /** Drops every actor that is at rest from memory, and returns how many there were. */
   public long evictIdle() {
     long count = actorsInMemory();
-    slots.serving().forEach(tenancy -> tenancy.evictIdle(-1));
+    slots.serving().forEach(openShard -> openShard.evictIdle(-1));
     return count;
   }
 
@@ -338,7 +342,7 @@ public final class Host implements ShardHost {
 
   @Override
   public boolean serves(int shard) {
-    return slots.serving(shard) instanceof OpenShard tenancy && tenancy.ready();
+    return slots.serving(shard) instanceof OpenShard openShard && openShard.ready();
   }
 
   @Override
@@ -348,12 +352,12 @@ public final class Host implements ShardHost {
 
   @Override
   public boolean emptied(int shard) {
-    return slots.serving(shard) instanceof OpenShard tenancy && tenancy.emptied();
+    return slots.serving(shard) instanceof OpenShard openShard && openShard.emptied();
   }
 
   @Override
   public String obstacle(int shard) {
-    return slots.serving(shard) instanceof OpenShard tenancy ? tenancy.obstacle() : "";
+    return slots.serving(shard) instanceof OpenShard openShard ? openShard.obstacle() : "";
   }
 
   @Override
@@ -373,7 +377,7 @@ public final class Host implements ShardHost {
 
   @Override
   public int newsHeldMs() {
-    long heldMs = Math.max(slots.unansweredMs(), site.standby().gate().heldMs());
+    long heldMs = Math.max(slots.unansweredMs(), context.standby().gate().heldMs());
     return (int) Math.min(heldMs, ANY_TIME);
   }
 
@@ -389,12 +393,12 @@ public final class Host implements ShardHost {
 
   @Override
   public int servedMs() {
-    return site.servingTime().elapsedMs();
+    return context.servingTime().elapsedMs();
   }
 
   @Override
   public void neighbourServed(int servedMs) {
-    site.servingTime().learn(servedMs);
+    context.servingTime().learn(servedMs);
   }
 
   /** Takes what one of this host's shards has sent to its own region. */
@@ -408,24 +412,24 @@ public final class Host implements ShardHost {
   }
 
   private void clusterChanged() {
-    site.chores().hurry();
+    context.chores().hurry();
     slots
         .serving()
         .forEach(
-            tenancy -> {
-              tenancy.followOwners();
-              tenancy.departIfLeaving(exodus);
+            openShard -> {
+              openShard.followOwners();
+              openShard.departIfLeaving(exodus);
             });
   }
 
   private final class Landlord implements ShardLifecycle.Landlord {
     @Override
     public OpenShard open(Shard shard, List<Outbox.Sender> senders) {
-      OpenShard tenancy = new OpenShard(shard, catalog, callers.ofActors(), senders);
-      site.reads().shardOpened();
-      site.quarantine().shardOpened(shard);
-      tenancy.departIfLeaving(exodus);
-      return tenancy;
+      OpenShard openShard = new OpenShard(shard, catalog, callers.ofActors(), senders);
+      context.reads().shardOpened();
+      quarantine.shardOpened(shard);
+      openShard.departIfLeaving(exodus);
+      return openShard;
     }
 
     @Override

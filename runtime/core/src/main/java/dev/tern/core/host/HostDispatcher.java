@@ -8,7 +8,6 @@ import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.api.spi.TradePart;
 import dev.tern.core.ActorId;
-import dev.tern.core.Catalog;
 import dev.tern.core.Limits;
 import dev.tern.core.access.AccessPolicy;
 import dev.tern.core.access.AuthorizedConnection;
@@ -19,18 +18,19 @@ import dev.tern.core.effects.LetterBatch;
 import dev.tern.core.link.ShardEnvelope;
 import dev.tern.core.link.ShardMessage;
 import dev.tern.core.port.Peer;
+import dev.tern.core.schema.Catalog;
 import dev.tern.core.shard.ByteBudget;
 import dev.tern.core.shard.CallAttempt;
 import dev.tern.core.shard.HostContext;
 import dev.tern.core.shard.HostStats;
 import dev.tern.core.shard.OpenAttempts;
 import dev.tern.core.shard.RunReplies;
+import dev.tern.core.shard.ShardWitnesses;
 import dev.tern.core.sight.CallMeters;
 import dev.tern.core.state.StateRestore;
 import dev.tern.core.state.StoredState;
 import dev.tern.core.trade.TradeMessage;
 import dev.tern.core.watch.StandingQueries;
-import dev.tern.core.witness.RollbackDetector;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
@@ -66,7 +66,7 @@ final class HostDispatcher {
   private static final String STOPPED =
       "this region has stopped, because its store has gone back in time; see 'tern status'";
 
-  private final HostContext site;
+  private final HostContext context;
   private final Catalog catalog;
   private final HostedShards slots;
   private final HostCallers caller;
@@ -80,25 +80,25 @@ final class HostDispatcher {
 
   /** The budgets bound the calls in hand, and the watches. */
   HostDispatcher(
-      HostContext site,
+      HostContext context,
       Catalog catalog,
       HostedShards slots,
       HostCallers caller,
       CallMeters meters,
       ByteBudget unanswered,
       ByteBudget watched) {
-    this.site = site;
+    this.context = context;
     this.catalog = catalog;
     this.slots = slots;
     this.caller = caller;
     this.meters = meters;
-    this.intake = new AdmissionQueue(site.loop(), site.stats());
-    this.arrivals = new ArrivalOrder(site.loop());
+    this.intake = new AdmissionQueue(context.loop(), context.stats());
+    this.arrivals = new ArrivalOrder(context.loop());
     this.desk = new StandingQueries.Desk(catalog, this::receive, watched);
     this.ownAttempts =
-        new OpenAttempts(site.loop(), site.stats(), CallMessage.REPLY_WITHIN_MS, unanswered);
+        new OpenAttempts(context.loop(), context.stats(), CallMessage.REPLY_WITHIN_MS, unanswered);
     this.forwardedAttempts =
-        new OpenAttempts(site.loop(), site.stats(), FORWARDED_PATIENCE_MS, unanswered);
+        new OpenAttempts(context.loop(), context.stats(), FORWARDED_PATIENCE_MS, unanswered);
   }
 
   void receive(Peer from, CallMessage message) {
@@ -144,35 +144,36 @@ final class HostDispatcher {
                 false,
                 StoredState.NO_BYTES);
         ActorMethod update = catalog.methodOfReceipt(receipt.actor(), receipt.method());
-        admit(from, call, update, null, (tenancy, attempt) -> tenancy.inquire(attempt, receipt));
+        admit(
+            from, call, update, null, (openShard, attempt) -> openShard.inquire(attempt, receipt));
       }
       case CallMessage.Track track ->
-          slots.deliver(track.actor().shard(), tenancy -> tenancy.track(track, from));
+          slots.deliver(track.actor().shard(), openShard -> openShard.track(track, from));
       case CallMessage.Await await -> await(from, await);
     }
   }
 
   void receive(Peer from, ShardEnvelope envelope) {
-    if (envelope.to() != site.cluster().region()
-        || site.cluster().topology().lost(envelope.from())) {
+    if (envelope.to() != context.cluster().region()
+        || context.cluster().topology().lost(envelope.from())) {
       return;
     }
     if (envelope.body() instanceof ShardMessage.Marks marks) {
-      site.marks().receive(from, envelope.from(), marks.notes());
+      context.marks().receive(from, envelope.from(), marks.notes());
       return;
     }
     if (envelope.body() instanceof ShardMessage.Offences offences) {
-      site.quarantine().offencesAbroad(offences.packed());
+      context.bans().offencesAbroad(offences.packed());
       return;
     }
     if (envelope.body() instanceof ShardMessage.Forward forward) {
-      site.stats().add(HostStats.Event.CALL_FROM_ABROAD);
+      context.stats().add(HostStats.Event.CALL_FROM_ABROAD);
       admit(
           from,
           forward.call(),
           methodOf(forward.call()),
           envelope,
-          (tenancy, it) -> callFromAbroad(envelope, tenancy, it));
+          (openShard, it) -> callFromAbroad(envelope, openShard, it));
       return;
     }
     if (envelope.body() instanceof ShardMessage.Watching watching) {
@@ -183,25 +184,25 @@ final class HostDispatcher {
     if (envelope.body() instanceof ShardMessage.Submit submit) {
       slots.at(envelope.shard()).work += submit.batch().length / 256;
     }
-    slots.deliver(envelope.shard(), tenancy -> pass(envelope, tenancy));
+    slots.deliver(envelope.shard(), openShard -> pass(envelope, openShard));
   }
 
   /** It brings a hint of where its actor is, which must not outlive the batch that it rests on. */
   private static void callFromAbroad(
-      ShardEnvelope envelope, OpenShard tenancy, CallAttempt attempt) {
-    if (tenancy.shard().witnesses().admits(envelope.from(), envelope.postmark())) {
-      tenancy.call(attempt);
+      ShardEnvelope envelope, OpenShard openShard, CallAttempt attempt) {
+    if (openShard.shard().witnesses().admits(envelope.from(), envelope.postmark())) {
+      openShard.call(attempt);
     } else {
       attempt.refuse(Answer.Cause.NOT_OWNER, "the actor's shard is changing hosts; try again");
     }
   }
 
-  private static void pass(ShardEnvelope envelope, OpenShard tenancy) {
-    RollbackDetector witnesses = tenancy.shard().witnesses();
+  private static void pass(ShardEnvelope envelope, OpenShard openShard) {
+    ShardWitnesses witnesses = openShard.shard().witnesses();
     boolean confirms = envelope.body() instanceof ShardMessage.Submit;
     if (witnesses.admits(envelope.from(), envelope.postmark())
         && (!confirms || witnesses.trusted())) {
-      tenancy.receive(envelope.from(), envelope.body());
+      openShard.receive(envelope.from(), envelope.body());
     }
   }
 
@@ -209,7 +210,7 @@ final class HostDispatcher {
   void cutOrphansSoon() {
     if (!orphansPending) {
       orphansPending = true;
-      site.loop().execute(this::cutOrphans);
+      context.loop().execute(this::cutOrphans);
     }
   }
 
@@ -223,11 +224,11 @@ final class HostDispatcher {
     slots
         .at(await.actor().shard())
         .enter(
-            tenancy -> {
-              if (tenancy == null) {
+            openShard -> {
+              if (openShard == null) {
                 await.decline(from, StandingQueries.NOT_HERE);
               } else {
-                tenancy.topics(desk).await(await, from::send);
+                openShard.topics(desk).await(await, from::send);
               }
             });
   }
@@ -238,7 +239,7 @@ final class HostDispatcher {
       @Nullable ActorMethod method,
       @Nullable ShardEnvelope forwardedIn,
       BiConsumer<OpenShard, CallAttempt> turn) {
-    if (open(from, call, method, forwardedIn, site.loop().millis(), from)
+    if (open(from, call, method, forwardedIn, context.loop().millis(), from)
         instanceof CallAttempt attempt) {
       startInTurn(attempt, turn);
     }
@@ -255,9 +256,9 @@ final class HostDispatcher {
       calls.forEach(call -> receive(from, call));
       return;
     }
-    site.stats().add(HostStats.Event.RUN);
-    RunReplies replies = new RunReplies(site.loop(), from, calls.size());
-    long nowMs = site.loop().millis();
+    context.stats().add(HostStats.Event.RUN);
+    RunReplies replies = new RunReplies(context.loop(), from, calls.size());
+    long nowMs = context.loop().millis();
     CallAttempt first = null;
     CallAttempt last = null;
     for (CallMessage.Call call : calls) {
@@ -293,7 +294,7 @@ final class HostDispatcher {
       @Nullable ShardEnvelope forwardedIn,
       long nowMs,
       Peer objectTo) {
-    site.stats().add(HostStats.Event.CALL);
+    context.stats().add(HostStats.Event.CALL);
     Answer objection = objection(from, call, method, nowMs);
     if (objection != null) {
       objectTo.send(CallAttempt.reply(call.ticket(), objection, 0, forwardedIn));
@@ -353,11 +354,11 @@ final class HostDispatcher {
     slots
         .at(attempt.call().actor().shard())
         .enter(
-            tenancy -> {
-              if (tenancy == null) {
+            openShard -> {
+              if (openShard == null) {
                 attempt.refuse(Answer.Cause.NOT_OWNER, "this host does not own the actor's shard");
               } else if (!attempt.answered()) {
-                turn.accept(tenancy, attempt);
+                turn.accept(openShard, attempt);
               }
             });
   }
@@ -380,21 +381,21 @@ final class HostDispatcher {
       return new Answer.Invalid(
           Answer.Flaw.MALFORMED, "a call's floor must lie between 0 and its own number");
     }
-    if (site.cluster().storeTrust().stopped()) {
-      site.stats().refused(Answer.Cause.STORE_UNAVAILABLE);
+    if (context.cluster().storeTrust().stopped()) {
+      context.stats().refused(Answer.Cause.STORE_UNAVAILABLE);
       return new Answer.Refused(Answer.Cause.STORE_UNAVAILABLE, STOPPED);
     }
     // Its outcome would be kept until then.
     if (from instanceof AuthorizedConnection
-        && (call.bornMs() < 0 || call.bornMs() > site.cluster().dateMs(nowMs) + MOST_AHEAD_MS)) {
+        && (call.bornMs() < 0 || call.bornMs() > context.cluster().dateMs(nowMs) + MOST_AHEAD_MS)) {
       return DATED_AHEAD;
     }
     if (intake.turnsAway(call, from)) {
-      site.stats().refused(Answer.Cause.OVERLOADED);
+      context.stats().refused(Answer.Cause.OVERLOADED);
       return AdmissionQueue.SHED;
     }
     if (ownAttempts.full()) {
-      site.stats().refused(Answer.Cause.OVERLOADED);
+      context.stats().refused(Answer.Cause.OVERLOADED);
       return new Answer.Refused(
           Answer.Cause.OVERLOADED, "this host has too many calls in hand; slow down");
     }

@@ -24,7 +24,7 @@ final class HostedShards {
   /** A fraction of a millisecond's work, done each millisecond. */
   private static final int ITEMS_A_SWEEP = 256;
 
-  private final HostContext site;
+  private final HostContext context;
   private final HostSettings settings;
   private final ShardLifecycle.Landlord landlord;
   private final CommitPipeline[] lanes;
@@ -35,23 +35,24 @@ final class HostedShards {
   private int tidyHand;
   private boolean sweeping;
 
-  HostedShards(HostContext site, HostSettings settings, ShardLifecycle.Landlord landlord) {
-    this.site = site;
+  HostedShards(HostContext context, HostSettings settings, ShardLifecycle.Landlord landlord) {
+    this.context = context;
     this.settings = settings;
     this.landlord = landlord;
-    this.doubt = new FenceFailureLatch(site);
-    this.lanes = new CommitPipeline[site.store().groups()];
+    this.doubt = new FenceFailureLatch(context);
+    this.lanes = new CommitPipeline[context.store().groups()];
     Arrays.setAll(
         lanes,
         group ->
             new CommitPipeline(
-                site, group, settings.commitIntervalNanos(), settings.longIntervalNanos()));
+                context, group, settings.commitIntervalNanos(), settings.longIntervalNanos()));
   }
 
   ShardLifecycle at(int shard) {
     ShardLifecycle slot = slots[shard];
     if (slot == null) {
-      slot = new ShardLifecycle(site, lanes[Store.groupOf(shard, lanes.length)], shard, landlord);
+      slot =
+          new ShardLifecycle(context, lanes[Store.groupOf(shard, lanes.length)], shard, landlord);
       slots[shard] = slot;
     }
     return slot;
@@ -71,14 +72,14 @@ final class HostedShards {
   }
 
   void release(int shard, Runnable released) {
-    if (at(shard).stalled(site.loop().millis())) {
+    if (at(shard).stalled(context.loop().millis())) {
       doubt.raise(shard);
     }
     at(shard).release(released);
   }
 
   boolean stalled() {
-    long nowMs = site.loop().millis();
+    long nowMs = context.loop().millis();
     return doubt.raised()
         || Arrays.stream(lanes).anyMatch(CommitPipeline::stalled)
         || anyStalled(nowMs);
@@ -103,9 +104,9 @@ final class HostedShards {
     makeRoom();
     at(shard)
         .enter(
-            tenancy -> {
-              if (tenancy != null) {
-                turn.accept(tenancy);
+            openShard -> {
+              if (openShard != null) {
+                turn.accept(openShard);
               }
             });
   }
@@ -114,13 +115,13 @@ final class HostedShards {
   void sweepSoon() {
     if (!sweeping) {
       sweeping = true;
-      site.loop().scheduleMs(1, this::sweep);
+      context.loop().scheduleMs(1, this::sweep);
     }
   }
 
   private void sweep() {
     sweeping = false;
-    if (site.resting().sweep(ITEMS_A_SWEEP)) {
+    if (context.resting().sweep(ITEMS_A_SWEEP)) {
       sweepSoon();
     }
   }
@@ -128,12 +129,14 @@ final class HostedShards {
   /** Evicts from each shard in turn until the resting actors fit their budget. */
   void makeRoom() {
     for (int misses = 0; crowded() && misses < Limits.SHARDS; ) {
-      if (site.resting().sweep(1)) {
+      if (context.resting().sweep(1)) {
         continue;
       }
       evictionHand = (evictionHand + 1) % Limits.SHARDS;
       misses =
-          serving(evictionHand) instanceof OpenShard tenancy && tenancy.evictOne() ? 0 : misses + 1;
+          serving(evictionHand) instanceof OpenShard openShard && openShard.evictOne()
+              ? 0
+              : misses + 1;
       evictionsForRoom += misses == 0 ? 1 : 0;
     }
   }
@@ -143,25 +146,25 @@ final class HostedShards {
   }
 
   private boolean crowded() {
-    return site.resting().usedBytes()
-            + Math.min(site.keyFilters().usedBytes(), site.keyFilters().limitBytes())
-            + site.copyMemory().claimedBytes()
-            + site.work().excessBytes()
-        > site.resting().limitBytes();
+    return context.resting().usedBytes()
+            + Math.min(context.keyFilters().usedBytes(), context.keyFilters().limitBytes())
+            + context.copyMemory().claimedBytes()
+            + context.work().excessBytes()
+        > context.resting().limitBytes();
   }
 
   void startTidying() {
-    site.loop().scheduleMs(TIDY_EVERY_MS, this::tidy);
+    context.loop().scheduleMs(TIDY_EVERY_MS, this::tidy);
   }
 
   private void tidy() {
-    site.loop().scheduleMs(TIDY_EVERY_MS, this::tidy);
+    context.loop().scheduleMs(TIDY_EVERY_MS, this::tidy);
 
     makeRoom();
     for (int i = 0; i < SHARDS_A_TIDY; i++) {
       tidyHand = (tidyHand + 1) % Limits.SHARDS;
-      if (serving(tidyHand) instanceof OpenShard tenancy) {
-        tenancy.evictIdle(settings.idleS());
+      if (serving(tidyHand) instanceof OpenShard openShard) {
+        openShard.evictIdle(settings.idleS());
       }
     }
   }

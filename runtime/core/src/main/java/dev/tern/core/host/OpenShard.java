@@ -6,7 +6,6 @@ import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Answer;
 import dev.tern.core.ActorId;
-import dev.tern.core.Catalog;
 import dev.tern.core.activation.Activations;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.call.UpdateReceipt;
@@ -35,11 +34,13 @@ import dev.tern.core.ownership.OwnershipRecord;
 import dev.tern.core.ownership.ShardEvacuation;
 import dev.tern.core.port.Peer;
 import dev.tern.core.recovery.ShardContents;
+import dev.tern.core.schema.Catalog;
 import dev.tern.core.sequencer.Sequencer;
 import dev.tern.core.shard.CallAttempt;
 import dev.tern.core.shard.HostStats;
 import dev.tern.core.shard.Outbox;
 import dev.tern.core.shard.Shard;
+import dev.tern.core.shard.ShardWitnesses;
 import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.shard.TaskStorage;
 import dev.tern.core.sight.ActorInspection;
@@ -47,7 +48,6 @@ import dev.tern.core.state.StateRestore;
 import dev.tern.core.task.TaskFinisher;
 import dev.tern.core.task.TaskUpdateRelay;
 import dev.tern.core.watch.StandingQueries;
-import dev.tern.core.witness.RollbackDetector;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -114,11 +114,11 @@ final class OpenShard {
     shard.meta().storedCopies().start();
     this.estate = new InheritedReceiptTransfer(shard);
     this.horizon = new KeyHorizon(shard, catalog, copies);
-    shard.memories().holdIf(horizon::holds);
+    shard.outcomes().holdIf(horizon::holds);
     this.counterparts = new Counterparts(shard);
     this.scans = new ShardScans(shard, counterparts);
     this.unknownRegions = new UnknownRegions(shard);
-    this.regionsAtOpening = shard.site().cluster().topology().regions().size();
+    this.regionsAtOpening = shard.host().cluster().topology().regions().size();
     this.earlierKeys = new UnjournaledKeyWait(shard, this::call);
     this.tails = new TailRecovery(shard, catalog, copies);
     for (Outbox.Sender sender : senders) {
@@ -132,7 +132,7 @@ final class OpenShard {
         strangers = true;
       }
     }
-    shard.lapses().owed().open(this::mayOwePushes);
+    shard.missedPushes().owed().open(this::mayOwePushes);
     tails.start();
     RestingCopySweep.start(shard, catalog, this::refreshCopy);
   }
@@ -195,10 +195,10 @@ final class OpenShard {
       attempt.refuse(
           Answer.Cause.NOT_OWNER,
           "the call is for an earlier region at these addresses; try again");
-    } else if (shard.site().standby().objectionTo(attempt.method()) instanceof Answer refusal) {
+    } else if (shard.host().standby().objectionTo(attempt.method()) instanceof Answer refusal) {
       attempt.answer(refusal);
     } else if (atOwner && !shard.witnesses().trusted()) {
-      attempt.answer(RollbackDetector.UNTRUSTED);
+      attempt.answer(ShardWitnesses.UNTRUSTED);
     } else if (attempt.method() instanceof StateQuery it && it.id() == StateQuery.CHANGES) {
       new ShardChanges(shard, ownership, counterparts).call(attempt);
     } else if (attempt.method() instanceof StateQuery it && it.id() == StateQuery.REMAINS) {
@@ -222,7 +222,7 @@ final class OpenShard {
       return;
     } else if (task) {
       passTaskToCopy(attempt);
-    } else if (CopyRefusals.ofAllCalls(shard.site().cluster()) instanceof Answer refusal) {
+    } else if (CopyRefusals.ofAllCalls(shard.host().cluster()) instanceof Answer refusal) {
       attempt.answer(refusal);
     } else if (troubleWaking(call.actor()) instanceof Answer trouble
         && (copies.isDormant(call.actor()) || !StorelessCopy.fitsIn(shard))) {
@@ -256,7 +256,7 @@ final class OpenShard {
   }
 
   void inquire(CallAttempt attempt, UpdateReceipt receipt) {
-    Cluster cluster = shard.site().cluster();
+    Cluster cluster = shard.host().cluster();
     attempt.enter(shard);
     if (!tails.done()) {
       tails.await(() -> inquire(attempt, receipt));
@@ -354,7 +354,7 @@ final class OpenShard {
     return (active == null || active.takesTurns())
         && shard.storeTrouble() == null
         && troubleWaking(track.actor()) == null
-        && !shard.site().tracking().exceeded();
+        && !shard.host().tracking().exceeded();
   }
 
   private @Nullable Answer troubleWaking(ActorId copy) {
@@ -397,13 +397,13 @@ final class OpenShard {
         && shard.storeTrouble() != null
         && !takesWithoutStore(about)) {
       if (message instanceof ShardMessage.ToCopy) {
-        shard.lapses().dropPush();
+        shard.missedPushes().dropPush();
       }
       return;
     }
     if (message instanceof ShardMessage.ToCopy news) {
       if (copies.staysDormant(news.actor(), from)) {
-        shard.lapses().dropPush();
+        shard.missedPushes().dropPush();
       } else if (!shard.batchFull() && !savesAtRest(news)) {
         visitCopy(news.actor(), copy -> copy.receive(news));
       }
@@ -433,7 +433,7 @@ final class OpenShard {
    * region may be: a pointer that came after the shard had passed its own on would be lost with it.
    */
   void departIfLeaving(EvacuationPacer exodus) {
-    Cluster cluster = shard.site().cluster();
+    Cluster cluster = shard.host().cluster();
     Topology.Region own = cluster.topology().region(cluster.region());
     if (cluster.topology().recovering()) {
       return;
@@ -470,7 +470,7 @@ final class OpenShard {
   boolean evictOne() {
     int resting = actorsInMemory();
     return resting > 0
-        && (shard.site().loop().random().nextInt(resting) < copies.restingCount()
+        && (shard.host().loop().random().nextInt(resting) < copies.restingCount()
                 ? copies
                 : ownership.homes())
             .evictOne();
@@ -504,9 +504,9 @@ final class OpenShard {
   }
 
   private boolean isFor(int region) {
-    boolean own = region == 0 || region == shard.site().cluster().region();
+    boolean own = region == 0 || region == shard.host().cluster().region();
     if (!own) {
-      shard.site().stats().add(HostStats.Event.CALL_OF_OTHER_REGION);
+      shard.host().stats().add(HostStats.Event.CALL_OF_OTHER_REGION);
     }
     return own;
   }

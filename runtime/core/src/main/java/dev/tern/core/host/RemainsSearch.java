@@ -46,13 +46,13 @@ final class RemainsSearch {
     this.counterparts = counterparts;
     this.attempt = attempt;
     this.eraseCopy = eraseCopy;
-    this.topology = shard.site().cluster().topology();
+    this.topology = shard.host().cluster().topology();
     this.others =
         topology.regions().stream()
             .filter(
                 it ->
                     !attempt.forwarded()
-                        && it.id() != shard.site().cluster().region()
+                        && it.id() != shard.host().cluster().region()
                         && !it.standing().succeeded())
             .toList();
     ActorId actor = attempt.call().actor();
@@ -124,7 +124,7 @@ final class RemainsSearch {
     }
     long mark = shard.nextTicket();
     shard.put(StoreKeys.erasureMark(), new Output().writeLong(mark).toBytes());
-    shard.afterCommit(() -> gather(new ActorRemains(shard.site().cluster().region(), mark, left)));
+    shard.afterCommit(() -> gather(new ActorRemains(shard.host().cluster().region(), mark, left)));
   }
 
   private void read(RowKind kind, byte[] from) {
@@ -145,7 +145,7 @@ final class RemainsSearch {
   }
 
   private void found(RowKind kind) {
-    String name = Objects.requireNonNull(topology.region(shard.site().cluster().region())).name();
+    String name = Objects.requireNonNull(topology.region(shard.host().cluster().region())).name();
     left.add(name + " has " + kind.words);
     if (kind.equals(copy)) {
       eraseCopy.run();

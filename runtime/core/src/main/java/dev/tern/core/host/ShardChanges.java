@@ -32,7 +32,7 @@ final class ShardChanges {
   }
 
   void call(CallAttempt attempt) {
-    int own = shard.site().cluster().region();
+    int own = shard.host().cluster().region();
     Map<Integer, LogRead> reads = new TreeMap<>();
     try {
       LogRead.listIn(attempt.call().arguments()).forEach(it -> reads.put(it.region(), it));
@@ -62,7 +62,7 @@ final class ShardChanges {
   }
 
   private void ask(int region, CallAttempt attempt, Consumer<ChangedRows> then) {
-    Topology topology = shard.site().cluster().topology();
+    Topology topology = shard.host().cluster().topology();
     Lineage lineage = Lineage.of(topology);
     ChangedRows unanswered = ChangedRows.none(region, lineage, ChangedRows.Finding.UNANSWERED, 0);
     if (topology.successor(region) != region) {

@@ -45,8 +45,8 @@ final class ShardLifecycle {
   /** Something that came before the shard was open. It is told null if the shard is not coming. */
   private record Early(long untilMs, Consumer<@Nullable OpenShard> turn) {}
 
-  private final HostContext site;
-  private final CommitPipeline lane;
+  private final HostContext context;
+  private final CommitPipeline pipeline;
   private final int number;
   private final Landlord landlord;
   private final ArrayDeque<Early> early = new ArrayDeque<>(1);
@@ -66,23 +66,23 @@ final class ShardLifecycle {
   /** The current epoch, from its fence on; and what lives in it, from its opening on. */
   private @Nullable Shard shard;
 
-  private @Nullable OpenShard tenancy;
+  private @Nullable OpenShard openShard;
 
   /** Those who wait for the current epoch's last commit. */
   private final List<Runnable> releases = new ArrayList<>(0);
 
   long work;
 
-  ShardLifecycle(HostContext site, CommitPipeline lane, int number, Landlord landlord) {
-    this.site = site;
-    this.lane = lane;
+  ShardLifecycle(HostContext context, CommitPipeline pipeline, int number, Landlord landlord) {
+    this.context = context;
+    this.pipeline = pipeline;
     this.number = number;
     this.landlord = landlord;
   }
 
   /** The shard's contents, if it is taking calls. */
   @Nullable OpenShard serving() {
-    return wanted && releases.isEmpty() ? tenancy : null;
+    return wanted && releases.isEmpty() ? openShard : null;
   }
 
   /** Whether the shard has long been this host's, and the store has not let it take an epoch. */
@@ -92,7 +92,7 @@ final class ShardLifecycle {
 
   /** Whether a call that comes now may be one of many that have waited for this shard. */
   boolean awaitsBacklog(long nowMs) {
-    return tenancy == null || nowMs < backlogUntilMs;
+    return openShard == null || nowMs < backlogUntilMs;
   }
 
   /** Runs a turn on the shard: now, once it is open, or with null if it is not this host's. */
@@ -103,7 +103,7 @@ final class ShardLifecycle {
       serving.shard().run(() -> turn.accept(serving));
       return;
     }
-    long nowMs = site.loop().millis();
+    long nowMs = context.loop().millis();
     while (!early.isEmpty() && early.element().untilMs() < nowMs) {
       early.remove().turn().accept(null);
     }
@@ -115,16 +115,16 @@ final class ShardLifecycle {
   }
 
   void expect() {
-    expectedUntilMs = site.loop().millis() + EXPECT_FOR_MS;
+    expectedUntilMs = context.loop().millis() + EXPECT_FOR_MS;
   }
 
   void acquire(long latest, long since) {
     assignment = latest;
     ownedSince = since;
-    unfencedSinceMs = wanted ? unfencedSinceMs : site.loop().millis();
+    unfencedSinceMs = wanted ? unfencedSinceMs : context.loop().millis();
     wanted = true;
     if (shard != null && fencedIn < ownedSince && releases.isEmpty()) {
-      site.stats().add(HostStats.Event.SHARD_REOPENED);
+      context.stats().add(HostStats.Event.SHARD_REOPENED);
       retire(shard, () -> {});
     }
     fence();
@@ -134,7 +134,7 @@ final class ShardLifecycle {
     giveUp();
     Shard last = shard;
     if (last == null) {
-      site.loop().execute(released);
+      context.loop().execute(released);
       return;
     }
     retire(last, released);
@@ -142,9 +142,9 @@ final class ShardLifecycle {
 
   /** Ends an epoch once what it accepted is committed, or when that has taken too long. */
   private void retire(Shard last, Runnable released) {
-    last.tenure().end();
-    if (tenancy != null) {
-      last.lapses().unsaved().handOver();
+    last.lease().end();
+    if (openShard != null) {
+      last.missedPushes().unsaved().handOver();
     }
     releases.add(released);
     last.afterOutputs(() -> close(last));
@@ -165,14 +165,16 @@ final class ShardLifecycle {
     }
     fencing = true;
     long used = assignment;
-    site.store()
+    context
+        .store()
         .fence(
             number,
             used,
             result -> {
               fencing = false;
               switch (result) {
-                case Result.Failed<Fence> _ -> site.loop().scheduleMs(FENCE_AGAIN_MS, this::fence);
+                case Result.Failed<Fence> _ ->
+                    context.loop().scheduleMs(FENCE_AGAIN_MS, this::fence);
                 case Result.Ok<Fence> _ when used < ownedSince -> fence();
                 case Result.Ok<Fence> ok when ok.value().epoch() != Store.DECLINED ->
                     open(ok.value(), used);
@@ -186,11 +188,11 @@ final class ShardLifecycle {
     if (!wanted) {
       return;
     }
-    Shard opening = new Shard(site, lane, number, fence, this::close);
+    Shard opening = new Shard(context, pipeline, number, fence, this::close);
     shard = opening;
     fencedIn = used;
-    if (fence.epoch() > 1 && site.leaseMs() > 0) {
-      opening.schedule(site.leaseMs(), () -> furnish(opening));
+    if (fence.epoch() > 1 && context.leaseMs() > 0) {
+      opening.schedule(context.leaseMs(), () -> furnish(opening));
     } else {
       furnish(opening);
     }
@@ -204,14 +206,14 @@ final class ShardLifecycle {
    * A host that had not heard of a loss might take an actor from the lost region, and so fork it.
    */
   private void moveIn(Shard opened, List<Outbox.Sender> senders) {
-    if (opened.meta().aheadOf(site.cluster().topology())) {
+    if (opened.meta().aheadOf(context.cluster().topology())) {
       opened.schedule(FENCE_AGAIN_MS, () -> moveIn(opened, senders));
       return;
     }
-    site.stats().add(HostStats.Event.SHARD_OPENED);
-    site.servingTime().shardTaken();
-    backlogUntilMs = site.loop().millis() + BACKLOG_COMES_WITHIN_MS;
-    tenancy = landlord.open(opened, senders);
+    context.stats().add(HostStats.Event.SHARD_OPENED);
+    context.servingTime().shardTaken();
+    backlogUntilMs = context.loop().millis() + BACKLOG_COMES_WITHIN_MS;
+    openShard = landlord.open(opened, senders);
     while (serving() != null && !early.isEmpty()) {
       enter(early.remove().turn());
     }
@@ -222,14 +224,14 @@ final class ShardLifecycle {
     if (shard != ended) {
       return;
     }
-    OpenShard contents = tenancy;
-    unfencedSinceMs = site.loop().millis();
+    OpenShard contents = openShard;
+    unfencedSinceMs = context.loop().millis();
     shard = null;
-    tenancy = null;
-    site.marks().remove(ended);
+    openShard = null;
+    context.marks().remove(ended);
     landlord.closed();
-    site.loop().scheduleMs(releases.isEmpty() ? RETAKE_MS : 0, this::fence);
-    releases.forEach(site.loop()::execute);
+    context.loop().scheduleMs(releases.isEmpty() ? RETAKE_MS : 0, this::fence);
+    releases.forEach(context.loop()::execute);
     releases.clear();
     if (contents != null) {
       try {

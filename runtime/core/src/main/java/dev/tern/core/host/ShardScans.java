@@ -64,7 +64,7 @@ final class ShardScans {
       return;
     }
     int[] others =
-        attempt.forwarded() ? new int[0] : topology().othersThan(shard.site().cluster().region());
+        attempt.forwarded() ? new int[0] : topology().othersThan(shard.host().cluster().region());
     Consumer<ShardRows> gather = gathering(attempt, 1 + others.length);
     for (int region : others) {
       ask(region, attempt, gather);
@@ -167,7 +167,7 @@ final class ShardScans {
   }
 
   private Topology topology() {
-    return shard.site().cluster().topology();
+    return shard.host().cluster().topology();
   }
 
   /** A sealed shard deletes its pointers, and a lost region's actors are in no store. */

@@ -28,7 +28,7 @@ final class UnjournaledKeyWait {
   UnjournaledKeyWait(Shard shard, Consumer<CallAttempt> resume) {
     this.shard = shard;
     this.resume = resume;
-    this.openedAtMs = shard.site().loop().millis();
+    this.openedAtMs = shard.host().loop().millis();
     this.known = shard.epoch() == 1;
   }
 
@@ -61,7 +61,7 @@ final class UnjournaledKeyWait {
 
   private boolean needsNotes(CallAttempt attempt) {
     return UnjournaledKeys.concern(attempt.call())
-        && shard.site().loop().millis() - openedAtMs <= UnjournaledKeys.KEPT_MS;
+        && shard.host().loop().millis() - openedAtMs <= UnjournaledKeys.KEPT_MS;
   }
 
   private boolean wouldOvertake(CallAttempt attempt) {
@@ -72,11 +72,11 @@ final class UnjournaledKeyWait {
 
   /** The last owner may add to them until its lease is over. */
   private void ask() {
-    if (shard.site().cluster().rivalled(shard.number())) {
+    if (shard.host().cluster().rivalled(shard.number())) {
       held.removeIf(CallAttempt::answered);
       shard.schedule(LOOK_AGAIN_MS, this::ask);
     } else {
-      shard.site().unjournaledKeys().collect(shard.number(), () -> shard.run(this::release));
+      shard.host().unjournaledKeys().collect(shard.number(), () -> shard.run(this::release));
     }
   }
 

@@ -69,7 +69,7 @@ final class UnknownRegions {
   }
 
   boolean known(int region) {
-    return !shard.site().cluster().topology().lacks(region) || region <= joined;
+    return !shard.host().cluster().topology().lacks(region) || region <= joined;
   }
 
   private void ask(int region, List<Held> waiting) {
@@ -78,7 +78,7 @@ final class UnknownRegions {
     shard.schedule(WAIT_MS + REFUSE_FOR_MS, () -> forget(region, waiting));
     int earlier = waiting.size();
     shard
-        .site()
+        .host()
         .regionCheck()
         .readLatest(
             latest ->

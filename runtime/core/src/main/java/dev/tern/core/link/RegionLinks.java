@@ -5,7 +5,6 @@ import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Peer;
 import dev.tern.core.standby.StandbyGate;
-import dev.tern.core.witness.CommitStamp;
 import java.util.List;
 import java.util.function.Consumer;
 

@@ -43,8 +43,6 @@ import dev.tern.core.link.ShardMessage.Watching;
 import dev.tern.core.port.Message;
 import dev.tern.core.port.Protocol;
 import dev.tern.core.store.Store;
-import dev.tern.core.witness.CommitMarkMessage;
-import dev.tern.core.witness.CommitStamp;
 
 /**
  * The {@link Protocol#SHARD} protocol. It names both regions by id, because a later incarnation of

@@ -7,7 +7,6 @@ import dev.tern.core.call.CallMessage;
 import dev.tern.core.call.UpdateReceipt;
 import dev.tern.core.directory.Location;
 import dev.tern.core.store.Store;
-import dev.tern.core.witness.CommitMarkMessage;
 import java.util.List;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;

@@ -52,7 +52,7 @@ final class ActorLocator {
     this.home = home;
     this.shard = shard;
     this.id = id;
-    this.waiting = new LocatorQueue(shard.site().loop());
+    this.waiting = new LocatorQueue(shard.host().loop());
   }
 
   boolean awaited() {
@@ -67,7 +67,7 @@ final class ActorLocator {
       await(() -> home.call(attempt));
     }
     if (home.region() == 0) {
-      refuseIfSilent(lookedUp ? shard.site().ofClaims() : shard.site().ofLookUps(), attempt);
+      refuseIfSilent(lookedUp ? shard.host().ofClaims() : shard.host().ofLookUps(), attempt);
     }
   }
 
@@ -78,7 +78,7 @@ final class ActorLocator {
         && !attempt.call().moveHere()
         && !needed
         && !home.recorded()
-        && !shard.site().cluster().topology().awaitsDirectory()
+        && !shard.host().cluster().topology().awaitsDirectory()
         && (id.birthRegion() == 0
             ? home.region() == 0
             : dueHere() && !shard.sealed() && !orphaned());
@@ -114,7 +114,7 @@ final class ActorLocator {
     if (directory.isLong() && !askRegions()) {
       attempt.refuse(
           Answer.Cause.REGION_UNREACHABLE,
-          shard.site().cluster().directoryCheck().latest().unfinished()
+          shard.host().cluster().directoryCheck().latest().unfinished()
               ? DirectoryCheck.UNFINISHED
               : "the directory, which a name's first use needs, cannot be reached; try again later");
     }
@@ -126,10 +126,10 @@ final class ActorLocator {
    * @return whether their answers are still worth waiting for
    */
   private boolean askRegions() {
-    long nowMs = shard.site().loop().millis();
+    long nowMs = shard.host().loop().millis();
     if (nowMs >= nextLocateMs) {
-      for (Topology.Region region : shard.site().cluster().topology().regions()) {
-        if (region.id() != shard.site().cluster().region()
+      for (Topology.Region region : shard.host().cluster().topology().regions()) {
+        if (region.id() != shard.host().cluster().region()
             && !region.standing().gone()
             && shard.reaches(region.id())
             && shard.send(region.id(), new ShardMessage.Locate(id))) {
@@ -167,7 +167,7 @@ final class ActorLocator {
    * is at generation 0, so the pull moves nothing, and is only answered.
    */
   private void askHeirsOfLosses() {
-    Topology topology = shard.site().cluster().topology();
+    Topology topology = shard.host().cluster().topology();
     if (topology.era() > home.location().era() && pullDue()) {
       topology.regions().stream()
           .filter(region -> region.standing() == Topology.Standing.RECOVERED)
@@ -190,7 +190,7 @@ final class ActorLocator {
       return;
     }
     shard
-        .site()
+        .host()
         .directory()
         .lookUp(
             id,
@@ -205,7 +205,7 @@ final class ActorLocator {
   private void createIfOrphanOf(int region) {
     if (!home.recorded()
         && leadsHereThroughLoss(region)
-        && !shard.site().cluster().topology().recovering()
+        && !shard.host().cluster().topology().recovering()
         && mayCreate()) {
       home.create(true);
     }
@@ -221,7 +221,7 @@ final class ActorLocator {
     Location at = home.location();
     return leadsHereThroughLoss(at.region())
         && (at.generation() == 1
-            || (home.recorded() && shard.site().cluster().topology().lost(at.region())));
+            || (home.recorded() && shard.host().cluster().topology().lost(at.region())));
   }
 
   /** Only the directory can say whether a claim still stands. */
@@ -230,14 +230,14 @@ final class ActorLocator {
   }
 
   private boolean leadsHereThroughLoss(int region) {
-    Topology topology = shard.site().cluster().topology();
+    Topology topology = shard.host().cluster().topology();
     return topology.passesLoss(region)
-        && topology.successor(region) == shard.site().cluster().region();
+        && topology.successor(region) == shard.host().cluster().region();
   }
 
   /** Through the gate, because only a seal that is durable binds the shard's later owners. */
   private void leaveToHeir() {
-    int heir = shard.site().cluster().topology().successor(shard.heir());
+    int heir = shard.host().cluster().topology().successor(shard.heir());
     shard.witnesses().afterWitnessed(heir, () -> shard.send(heir, new ShardMessage.Unborn(id)));
   }
 
@@ -252,7 +252,7 @@ final class ActorLocator {
     } else {
       lookUp();
       await(() -> home.call(attempt));
-      refuseIfSilent(shard.site().ofLookUps(), attempt);
+      refuseIfSilent(shard.host().ofLookUps(), attempt);
     }
   }
 
@@ -263,7 +263,7 @@ final class ActorLocator {
 
   /** Whether to ask the owner for the actor now. If so, the wait for the next time has begun. */
   boolean pullDue() {
-    long nowMs = shard.site().loop().millis();
+    long nowMs = shard.host().loop().millis();
     boolean due = nowMs >= nextPullMs;
     nextPullMs = due ? nowMs + PULL_AGAIN_MS : nextPullMs;
     return due;
@@ -292,11 +292,11 @@ final class ActorLocator {
       return;
     }
     asking = true;
-    directoryOverdueAtMs = shard.site().loop().millis() + DIRECTORY_OVERDUE_MS;
+    directoryOverdueAtMs = shard.host().loop().millis() + DIRECTORY_OVERDUE_MS;
     shard
-        .site()
+        .host()
         .directory()
-        .lookUp(id, shard.site().ofLookUps().watch(home.<Result<Location>>pinned(this::lookedUp)));
+        .lookUp(id, shard.host().ofLookUps().watch(home.<Result<Location>>pinned(this::lookedUp)));
   }
 
   private void lookedUp(Result<Location> result) {
@@ -312,14 +312,14 @@ final class ActorLocator {
   private void claim() {
     if (asking
         || (!mayCreate() && home.region() != 0)
-        || shard.site().cluster().topology().awaitsDirectory()) {
+        || shard.host().cluster().topology().awaitsDirectory()) {
       return;
     }
     asking = true;
-    shard.site().stats().add(HostStats.Event.CLAIM);
-    int claimant = shard.sealed() ? shard.heir() : shard.site().cluster().region();
+    shard.host().stats().add(HostStats.Event.CLAIM);
+    int claimant = shard.sealed() ? shard.heir() : shard.host().cluster().region();
     claims.claim(
-        id, claimant, shard.site().ofClaims().watch(home.<Result<Claim>>pinned(this::claimed)));
+        id, claimant, shard.host().ofClaims().watch(home.<Result<Claim>>pinned(this::claimed)));
   }
 
   private void claimed(Result<Claim> result) {
@@ -335,7 +335,7 @@ final class ActorLocator {
 
   /** Whether, for all that is known, the actor is this region's to create. */
   private boolean dueHere() {
-    return home.region() == shard.site().cluster().region() && home.location().generation() == 1;
+    return home.region() == shard.host().cluster().region() && home.location().generation() == 1;
   }
 
   /**
@@ -345,7 +345,7 @@ final class ActorLocator {
    * is under way nothing can be handed on, and no actor is known to be an orphan.
    */
   private boolean mayCreate() {
-    if ((shard.sealed() || orphaned()) && shard.site().cluster().topology().recovering()) {
+    if ((shard.sealed() || orphaned()) && shard.host().cluster().topology().recovering()) {
       return false;
     }
     return !shard.sealed() || journalWaits;

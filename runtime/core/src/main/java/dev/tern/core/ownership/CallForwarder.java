@@ -32,7 +32,7 @@ final class CallForwarder {
   void route(OwnershipRecord home, CallAttempt attempt) {
     int region = home.region();
     Location known = home.location();
-    if (home.occupied() || region == 0 || region == shard.site().cluster().region()) {
+    if (home.occupied() || region == 0 || region == shard.host().cluster().region()) {
       home.search().await(attempt);
     } else if (attempt.forwarded()) {
       if (mayAwaitStore(attempt)) {
@@ -94,7 +94,7 @@ final class CallForwarder {
     }
     CallAttempt attempt = sent.attempt();
     attempt.shelter();
-    shard.site().stats().add(HostStats.Event.CALL_REDIRECTED);
+    shard.host().stats().add(HostStats.Event.CALL_REDIRECTED);
     if (redirect.location().generation() <= sent.believed().generation()
         && !redirect.location().rivals(sent.believed())) {
       attempt.refuse(
@@ -127,7 +127,7 @@ final class CallForwarder {
         new ShardMessage.Forward(
             attempt.call().withTicket(ticket).withCaller(attempt.caller()), believed),
         !ofActor && !moving)) {
-      shard.site().stats().add(HostStats.Event.CALL_FORWARDED);
+      shard.host().stats().add(HostStats.Event.CALL_FORWARDED);
       attempt.expose();
       forwarded.put(ticket, new Forwarded(attempt, region, hostIn(region), believed));
     } else {
@@ -146,11 +146,11 @@ final class CallForwarder {
   }
 
   private boolean replaced(Forwarded sent) {
-    Peer now = hostIn(shard.site().cluster().topology().successor(sent.region()));
+    Peer now = hostIn(shard.host().cluster().topology().successor(sent.region()));
     return now != null && !now.equals(sent.host()) && !sent.attempt().answered();
   }
 
   private @Nullable Peer hostIn(int region) {
-    return shard.site().cluster().owner(region, shard.number());
+    return shard.host().cluster().owner(region, shard.number());
   }
 }

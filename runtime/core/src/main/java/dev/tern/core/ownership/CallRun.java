@@ -27,7 +27,7 @@ final class CallRun {
   final Answer[] answers;
   private final OwnedActor resident;
   private final Shard shard;
-  private final ClientTable clientele;
+  private final ClientTable clientTable;
   private final List<CallAttempt> attempts;
 
   /** By index among the attempts, whether that is an update which ran. */
@@ -39,17 +39,17 @@ final class CallRun {
   CallRun(
       OwnedActor resident,
       Shard shard,
-      ClientTable clientele,
+      ClientTable clientTable,
       List<CallAttempt> attempts,
       ReplayingRunner passes) {
     this.resident = resident;
     this.shard = shard;
-    this.clientele = clientele;
+    this.clientTable = clientTable;
     this.attempts = attempts;
     this.answers = new Answer[attempts.size()];
     this.ran = new boolean[answers.length];
     this.indexes = answers.length == 1 ? null : HashMap.newHashMap(answers.length);
-    long wallMs = shard.site().regionClock().nowMs();
+    long wallMs = shard.host().regionClock().nowMs();
     long resultBytes = 0;
     for (int i = 0; i < answers.length; i++) {
       if (resultBytes > Limits.RESULT_BYTES) {
@@ -58,7 +58,7 @@ final class CallRun {
       }
       CallMessage.Call call = attempts.get(i).call();
       Answer withheld = passes.withheld(i, resident.live());
-      withheld = withheld != null ? withheld : shard.site().quarantine().objection(attempts.get(i));
+      withheld = withheld != null ? withheld : shard.host().bans().objection(attempts.get(i));
       answers[i] =
           !attempts.get(i).isQuery()
               ? update(i, RecordedUpdate.of(call, wallMs), passes, withheld)
@@ -69,9 +69,9 @@ final class CallRun {
 
   private Answer update(
       int index, RecordedUpdate update, ReplayingRunner passes, @Nullable Answer withheld) {
-    Answer earlier = update.id().named() ? null : clientele.recall(update.id(), update.method());
+    Answer earlier = update.id().named() ? null : clientTable.recall(update.id(), update.method());
     if (earlier == null && shard.forgotten().mayInclude(update.bornMs())) {
-      shard.site().stats().add(HostStats.Event.CALL_TOO_OLD);
+      shard.host().stats().add(HostStats.Event.CALL_TOO_OLD);
       return CallDates.TOO_OLD;
     }
     Integer twin =
@@ -82,7 +82,7 @@ final class CallRun {
         return withheld;
       }
       if (!update.id().named()
-          && clientele.refusal(attempts.get(index).call()) instanceof Answer refusal) {
+          && clientTable.refusal(attempts.get(index).call()) instanceof Answer refusal) {
         return refusal;
       }
       LiveState running = resident.live();
@@ -91,7 +91,7 @@ final class CallRun {
       }
       return passes.apply(running, update, attempts.get(index));
     }
-    shard.site().stats().add(HostStats.Event.CALL_REPEATED);
+    shard.host().stats().add(HostStats.Event.CALL_REPEATED);
     return earlier != null
         ? earlier
         : new StoredOutcome(0, attempts.get(twin).call().method(), answers[twin])
@@ -114,10 +114,10 @@ final class CallRun {
       if (call.id().named()) {
         resident.remember(call, answers[index]);
       } else {
-        clientele.add(call, answers[index], nowS);
+        clientTable.add(call, answers[index], nowS);
       }
     }
-    clientele.save();
+    clientTable.save();
     return any;
   }
 }

@@ -166,7 +166,7 @@ final class ClientTable {
 
   private long mostInHeader() {
     return Math.clamp(
-        shard.site().resting().limitBytes() / SHELF_BYTES_A_CLIENT, 1, MOST_IN_HEADER);
+        shard.host().resting().limitBytes() / SHELF_BYTES_A_CLIENT, 1, MOST_IN_HEADER);
   }
 
   private ClientOutcomes inHeader() {

@@ -126,7 +126,7 @@ final class ClientTableOverflow {
     while (!changed.isEmpty()) {
       long client = changed.removeFirstLong();
       ClientOutcomes outcomes = held.get(client).outcomes();
-      Output packed = shard.site().scratch().truncate(0);
+      Output packed = shard.host().scratch().truncate(0);
       outcomes.shedResults(roomBytes);
       outcomes.write(packed);
       roomBytes = Math.max(0, roomBytes - packed.size());
@@ -134,9 +134,9 @@ final class ClientTableOverflow {
       StoredOutcome record =
           new StoredOutcome(shard.clockS(), 0, new Answer.Confirmed(0, packed.toBytes()));
       shard
-          .memories()
+          .outcomes()
           .keep(key(client, home.location().generation()), record.bornAt(outcomes.bornMs(client)));
-      shard.site().stats().add(HostStats.Event.CLIENT_ANNEXED);
+      shard.host().stats().add(HostStats.Event.CLIENT_ANNEXED);
     }
     while (heldBytes > MOST_HELD_BYTES) {
       heldBytes -= held.removeFirst().bytes();
@@ -149,7 +149,7 @@ final class ClientTableOverflow {
       if (term.generation() >= belowGeneration) {
         continue;
       }
-      OutcomeStore.Lookup lookup = shard.memories().lookUp(key(client, term.generation()));
+      OutcomeStore.Lookup lookup = shard.outcomes().lookUp(key(client, term.generation()));
       if (!lookup.known()) {
         lookup.whenKnown(
             home.pinned(

@@ -97,11 +97,11 @@ final class Handover {
   }
 
   void pursue(long nowMs) {
-    int region = shard.site().cluster().topology().successor(destination.region());
+    int region = shard.host().cluster().topology().successor(destination.region());
     if (lastMemories == null || ended) {
       return;
     }
-    retry.follow(shard.site().cluster().owner(region, shard.number()));
+    retry.follow(shard.host().cluster().owner(region, shard.number()));
     if (!shard.reaches(region)) {
       retry.expedite();
     } else if (retry.fire(nowMs)) {
@@ -184,7 +184,7 @@ final class Handover {
     onceStarted(
         () -> {
           lastMemories = memories;
-          pursue(shard.site().loop().millis());
+          pursue(shard.host().loop().millis());
         });
   }
 }

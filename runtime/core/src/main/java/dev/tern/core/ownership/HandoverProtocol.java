@@ -21,7 +21,7 @@ final class HandoverProtocol {
 
   HandoverProtocol(Shard shard) {
     this.shard = shard;
-    this.cluster = shard.site().cluster();
+    this.cluster = shard.host().cluster();
   }
 
   boolean takesActors() {
@@ -77,7 +77,7 @@ final class HandoverProtocol {
     boolean welcome =
         !shard.sealed() || (from == cluster.region() && home.standing() == Standing.MOVING);
     if (home.hasHad(generation)) {
-      shard.site().stats().add(HostStats.Event.HANDOVER_REPEATED);
+      shard.host().stats().add(HostStats.Event.HANDOVER_REPEATED);
       tell(from, new Taken(home.id(), generation));
     } else if (welcome && !shard.batchFull()) {
       home.install(arrival);
@@ -113,7 +113,7 @@ final class HandoverProtocol {
         home.search().noteWaitingJournal();
       } else if (from == cluster.region()
           && home.region() == 0
-          && shard.site().links().cutOff(shard.number())) {
+          && shard.host().links().cutOff(shard.number())) {
         // That it is not here is all that the copy can hope to hear for now.
         tellLocation(home, from);
       }

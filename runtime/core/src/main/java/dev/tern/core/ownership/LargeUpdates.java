@@ -28,7 +28,7 @@ final class LargeUpdates {
     if (shard.storeTrouble() != null) {
       return true;
     }
-    ByteBudget budget = shard.site().updating();
+    ByteBudget budget = shard.host().updating();
     if (heldBytes == 0) {
       if (budget.exceeded()) {
         attempt.refuse(
@@ -44,7 +44,7 @@ final class LargeUpdates {
   }
 
   void end() {
-    shard.site().updating().take(-heldBytes);
+    shard.host().updating().take(-heldBytes);
     heldBytes = 0;
   }
 

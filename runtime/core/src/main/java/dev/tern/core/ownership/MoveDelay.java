@@ -45,7 +45,7 @@ final class MoveDelay {
 
   /** Whether a move that is asked for now should be left for later. */
   boolean putsOff() {
-    long nowMs = shard.site().loop().millis();
+    long nowMs = shard.host().loop().millis();
     if (tasks > 0) {
       untilMs = Math.min(untilMs, nowMs + LONGEST_MS);
     }
@@ -55,7 +55,7 @@ final class MoveDelay {
   /** Takes a request that {@link #putsOff} up again, as soon as the delay is over. */
   void resumeLater(int region, Runnable pull) {
     if (pulls.isEmpty()) {
-      shard.schedule(untilMs - shard.site().loop().millis(), home.pinned(this::resumePulls));
+      shard.schedule(untilMs - shard.host().loop().millis(), home.pinned(this::resumePulls));
     }
     pulls.put(region, pull);
   }

@@ -99,7 +99,7 @@ public final class NameRefills {
 
     private void send(Runnable next) {
       shard
-          .site()
+          .host()
           .directory()
           .answer(
               new CheckAnswer.Names(round, List.copyOf(names)),
@@ -116,7 +116,7 @@ public final class NameRefills {
         finish();
         return;
       }
-      shard.site().stats().add(HostStats.Event.NAME_REFILLED, names.size());
+      shard.host().stats().add(HostStats.Event.NAME_REFILLED, names.size());
       names.clear();
       nameBytes = 0;
       next.run();

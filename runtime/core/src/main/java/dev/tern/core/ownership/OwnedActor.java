@@ -58,7 +58,7 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
   private final Shard shard;
   private final ActorType<?> type;
   private final ActorId id;
-  private final ClientTable clientele;
+  private final ClientTable clientTable;
 
   /** A build in which the actor is single-instance keeps the sequencer that it finds stored. */
   private @Nullable Sequencer sequencer;
@@ -87,7 +87,7 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
     this.shard = shard;
     this.type = type;
     this.id = id;
-    this.clientele = new ClientTable(home, shard, id);
+    this.clientTable = new ClientTable(home, shard, id);
     this.sequencer =
         type.instances() == Instances.MULTI ? new Sequencer(shard, id, home, this) : null;
   }
@@ -105,7 +105,7 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
     if ((parts & HAS_AFFAIRS) != 0) {
       openAffairs().readHeader(in, (parts & HAS_TRADES) != 0);
     }
-    clientele.readHeader(in, shiftS);
+    clientTable.readHeader(in, shiftS);
   }
 
   void writeHeader(Output out) {
@@ -119,7 +119,7 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
     if (affairs != null) {
       affairs.writeHeader(out);
     }
-    clientele.writeHeader(out);
+    clientTable.writeHeader(out);
   }
 
   @Nullable Sequencer sequencer() {
@@ -132,8 +132,8 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
 
   boolean hasMemories() {
     return memoriesUntilS >= shard.clockS()
-        || clientele.hasAnnex()
-        || clientele.hasNamed()
+        || clientTable.hasAnnex()
+        || clientTable.hasNamed()
         || sequencer != null;
   }
 
@@ -147,7 +147,7 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
    */
   void noteMemory(StoredOutcome memory) {
     long untilS = shard.clockS() + memory.termS();
-    if (sequencer == null && (clientele.addNamed(memory.bornMs()) || memoriesUntilS < untilS)) {
+    if (sequencer == null && (clientTable.addNamed(memory.bornMs()) || memoriesUntilS < untilS)) {
       hasMemoriesUntil(untilS);
       home.write(savedState(), StoredState.NO_BYTES);
     }
@@ -179,16 +179,16 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
       return;
     }
     CallId call = attempt.call().id();
-    if (attempt.isQuery() || (!call.named() && clientele.atHand(call.client()))) {
+    if (attempt.isQuery() || (!call.named() && clientTable.atHand(call.client()))) {
       enqueue(attempt);
       return;
     }
     if (!call.named()) {
-      clientele.fetch(call.client(), () -> home.call(attempt));
+      clientTable.fetch(call.client(), () -> home.call(attempt));
       return;
     }
     shard
-        .memories()
+        .outcomes()
         .recall(
             outcomeKey(call),
             home.<@Nullable StoredOutcome>pinned(
@@ -198,7 +198,7 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
                   } else if (memory == null) {
                     enqueue(attempt);
                   } else {
-                    shard.site().stats().add(HostStats.Event.CALL_REPEATED);
+                    shard.host().stats().add(HostStats.Event.CALL_REPEATED);
                     attempt.answerAfterCommit(memory.answerTo(attempt.call()));
                   }
                 }));
@@ -221,7 +221,7 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
     ActorRow row =
         ActorRow.of(id, version, LiveState.isDeleted(savedState()), savedState())
             .withLeases(affairs == null ? StoredState.NO_BYTES : affairs.leases())
-            .readIn(Lineage.of(shard.site().cluster().topology()))
+            .readIn(Lineage.of(shard.host().cluster().topology()))
             .withStateIf(roomBytes > 0);
     if (tooLarge) {
       shard.meta().changeLogs().note(id, savedState().length);
@@ -258,7 +258,7 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
         sequencer == null || !sequencer.stateIsLent(),
         "the loop touched a state that another thread is ordering");
     if (live == null) {
-      live = shard.site().instantiate(type, id, savedState(), version);
+      live = shard.host().instantiate(type, id, savedState(), version);
     }
     if (affairs == null) {
       live.keepEffects(ActorEffects.ROOM_BYTES);
@@ -295,7 +295,7 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
 
   @Override
   public void saveCheckpoint(long atVersion, byte[] state, byte @Nullable [] change) {
-    save(shard.site().instantiate(type, id, state, atVersion), state, change);
+    save(shard.host().instantiate(type, id, state, atVersion), state, change);
   }
 
   private void save(@Nullable LiveState of, byte[] state, byte @Nullable [] change) {
@@ -356,15 +356,15 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
 
   @Override
   public void resetLive(byte[] state, long liveVersion) {
-    live = shard.site().instantiate(type, id, state, liveVersion);
+    live = shard.host().instantiate(type, id, state, liveVersion);
   }
 
   @Override
   public void remember(CallMessage.Call call, Answer outcome) {
     long nowS = shard.clockS();
-    shard.memories().keep(outcomeKey(call.id()), StoredOutcome.of(call, outcome, nowS));
+    shard.outcomes().keep(outcomeKey(call.id()), StoredOutcome.of(call, outcome, nowS));
     hasMemoriesUntil(nowS + Term.of(call.id()).lengthS());
-    clientele.addNamed(call.bornMs());
+    clientTable.addNamed(call.bornMs());
   }
 
   ActorEffects openAffairs() {
@@ -395,9 +395,9 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
       attempt.answer(StopCause.REFUSAL);
       return;
     }
-    SlowCalls slow = shard.site().slowCalls();
+    SlowCalls slow = shard.host().slowCalls();
     if (attempt.isQuery() && queued.isEmpty() && sequencer == null && !slow.delays(attempt)) {
-      long beganNanos = shard.site().loop().nanos();
+      long beganNanos = shard.host().loop().nanos();
       if (live().unreadable() instanceof Answer refusal) {
         decodingStopped();
         attempt.answer(refusal);
@@ -426,7 +426,7 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
   }
 
   private void repair(CallAttempt attempt) {
-    repairs = repairs != null ? repairs : new ActorRepairs(home, this, clientele, shard);
+    repairs = repairs != null ? repairs : new ActorRepairs(home, this, clientTable, shard);
     repairs.add(attempt);
   }
 
@@ -449,11 +449,11 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
 
   private void queryAtOnce(CallAttempt attempt) {
     CallMessage.Call call = attempt.call();
-    if (shard.site().quarantine().objection(attempt) instanceof Answer banned) {
+    if (shard.host().bans().objection(attempt) instanceof Answer banned) {
       attempt.answer(banned);
       return;
     }
-    Answer answer = query(call, shard.site().regionClock().nowMs());
+    Answer answer = query(call, shard.host().regionClock().nowMs());
     if (live().stop() instanceof StopCause stop) {
       revert();
       shard.stoppedRuns().pause(id, false, stop.during() == StopCause.During.METHOD);
@@ -461,7 +461,7 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
       attempt.answerAfterCommit(guilty ? answer : StopCause.REFUSAL);
     } else if (!home.settled()) {
       attempt.answerAfterCommit(answer);
-    } else if (shard.tenure().leased()) {
+    } else if (shard.lease().leased()) {
       attempt.answer(answer);
     } else {
       attempt.answerAfterCheck(answer);
@@ -472,7 +472,7 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
   Answer query(CallMessage.Call call, long wallMs) {
     LiveState state = live();
     Answer answer =
-        state.query(call.method(), call.arguments(), wallMs, shard.site().loop().random());
+        state.query(call.method(), call.arguments(), wallMs, shard.host().loop().random());
     return answer instanceof Answer.Rejected it
             && type.instances() == Instances.MULTI
             && state.stop() == null
@@ -497,9 +497,9 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
       return;
     }
     for (CallAttempt attempt : queued) {
-      if (shard.site().slowCalls().delays(attempt)) {
+      if (shard.host().slowCalls().delays(attempt)) {
         delayed = true;
-        shard.site().slowCalls().await(attempt, home.<Boolean>pinned(this::delayEnded));
+        shard.host().slowCalls().await(attempt, home.<Boolean>pinned(this::delayEnded));
         return;
       }
     }
@@ -531,10 +531,10 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
   private void runTimed() {
     List<CallAttempt> attempts = queued.isEmpty() || isHeld() ? List.of() : takeQueued();
     if (!attempts.isEmpty()) {
-      long beganNanos = shard.site().loop().nanos();
+      long beganNanos = shard.host().loop().nanos();
       ReplayingRunner passes = new ReplayingRunner(shard, id, LONGEST_PASS_NANOS);
       run(attempts, passes);
-      shard.site().slowCalls().ran(attempts.get(passes.latest()), beganNanos);
+      shard.host().slowCalls().ran(attempts.get(passes.latest()), beganNanos);
     }
   }
 
@@ -547,14 +547,14 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
       attempts.forEach(attempt -> attempt.answer(refusal));
       return;
     }
-    long beganNanos = attempts.size() > 1 ? shard.site().loop().nanos() : 0;
-    CallRun run = new CallRun(this, shard, clientele, attempts, passes);
+    long beganNanos = attempts.size() > 1 ? shard.host().loop().nanos() : 0;
+    CallRun run = new CallRun(this, shard, clientTable, attempts, passes);
     if (attempts.size() > 1) {
-      nanosACall = (shard.site().loop().nanos() - beganNanos) / attempts.size();
+      nanosACall = (shard.host().loop().nanos() - beganNanos) / attempts.size();
     }
     while (passes.again(live(), i -> attempts.get(i).caller())) {
       revert();
-      run = new CallRun(this, shard, clientele, attempts, passes);
+      run = new CallRun(this, shard, clientTable, attempts, passes);
     }
     if (passes.culprit() >= 0) {
       passes.convict(attempts.get(passes.culprit()).caller());

@@ -47,12 +47,12 @@ final class OwnedTaskStorage implements TaskStorage {
 
   @Override
   public void recall(CallId id, Consumer<@Nullable StoredOutcome> then) {
-    shard.memories().recall(resident.outcomeKey(id), then);
+    shard.outcomes().recall(resident.outcomeKey(id), then);
   }
 
   @Override
   public OutcomeStore.Lookup lookUp(CallId id) {
-    return shard.memories().lookUp(resident.outcomeKey(id));
+    return shard.outcomes().lookUp(resident.outcomeKey(id));
   }
 
   @Override
@@ -65,7 +65,7 @@ final class OwnedTaskStorage implements TaskStorage {
     int era = home.location().era();
     // A restored cluster cannot tell a new name from one that its backups lacked.
     if (home.id().birthRegion() == 0
-        && shard.site().cluster().topology().region(Topology.FIRST_REGION)
+        && shard.host().cluster().topology().region(Topology.FIRST_REGION)
             instanceof Topology.Region first
         && first.former()) {
       era = Math.max(era, first.restore().era());
@@ -86,14 +86,14 @@ final class OwnedTaskStorage implements TaskStorage {
   @Override
   public void keep(CallId id, StoredOutcome record) {
     if (isCurrent()) {
-      shard.memories().keep(resident.outcomeKey(id), record);
+      shard.outcomes().keep(resident.outcomeKey(id), record);
       resident.noteMemory(record);
     }
   }
 
   @Override
   public void delete(CallId id) {
-    shard.memories().delete(resident.outcomeKey(id));
+    shard.outcomes().delete(resident.outcomeKey(id));
   }
 
   @Override

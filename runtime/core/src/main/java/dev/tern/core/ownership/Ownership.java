@@ -4,7 +4,6 @@ import dev.tern.api.Tern;
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Answer;
 import dev.tern.core.ActorId;
-import dev.tern.core.Catalog;
 import dev.tern.core.activation.Activations;
 import dev.tern.core.copy.InheritedReceipts;
 import dev.tern.core.effects.DeadLetterIndex;
@@ -16,6 +15,7 @@ import dev.tern.core.link.ShardMessage.Bequeathed;
 import dev.tern.core.link.ShardMessage.Bequest;
 import dev.tern.core.link.ShardMessage.Moved;
 import dev.tern.core.link.ShardMessage.Release;
+import dev.tern.core.schema.Catalog;
 import dev.tern.core.sequencer.Sequencer;
 import dev.tern.core.shard.CallAttempt;
 import dev.tern.core.shard.PendingWork;
@@ -63,7 +63,7 @@ public final class Ownership {
     this.transfers = new HandoverProtocol(shard);
     this.forwarding = new CallForwarder(shard, this, transfers);
     this.post = new EffectsContext(shard, catalog, caller, new ReminderIndex(shard, this::ring));
-    if (catalog.hasEffects() || shard.site().cluster().topology().schemas().hadEffects()) {
+    if (catalog.hasEffects() || shard.host().cluster().topology().schemas().hadEffects()) {
       post.alarms().resume();
     }
   }
@@ -135,8 +135,8 @@ public final class Ownership {
           visitFor(from, it.actor(), home -> transfers.receive(home, from, it));
       case Release it when it.atCopy() ->
           shard
-              .memories()
-              .release(StoreKeys.memory(it.actor(), shard.site().cluster().region(), it.id()));
+              .outcomes()
+              .release(StoreKeys.memory(it.actor(), shard.host().cluster().region(), it.id()));
       case Release it -> visit(it.actor(), home -> release(home, it));
       case Bequest it -> inherit(from, it);
       case Bequeathed it -> {
@@ -195,7 +195,7 @@ public final class Ownership {
     visitAny(
         actor,
         home -> {
-          if (!shard.site().cluster().topology().lost(from)) {
+          if (!shard.host().cluster().topology().lost(from)) {
             turn.accept(home);
           }
         });
@@ -244,7 +244,7 @@ public final class Ownership {
     if (lacks(actor)) {
       heard.run();
     } else {
-      shard.site().wakes().add(shard, wake -> ringInTurn(actor, alarmMs, wake, heard));
+      shard.host().wakes().add(shard, wake -> ringInTurn(actor, alarmMs, wake, heard));
     }
   }
 
@@ -272,27 +272,27 @@ public final class Ownership {
           if (shard.closed() || !bequests.containsKey(bequest.ticket())) {
             return false;
           }
-          int successor = shard.site().cluster().topology().successor(region);
+          int successor = shard.host().cluster().topology().successor(region);
           if (shard.reaches(successor) && retry.fire(nowMs)) {
             shard.send(successor, bequest);
           }
           return true;
         };
     bequests.put(bequest.ticket(), then);
-    delivery.attend(shard.site().loop().millis());
-    shard.site().chores().add(delivery);
+    delivery.attend(shard.host().loop().millis());
+    shard.host().chores().add(delivery);
   }
 
   private void release(OwnershipRecord home, Release it) {
     if (home.occupied()) {
-      shard.memories().release(StoreKeys.outcome(it.actor(), home.location().era(), it.id()));
+      shard.outcomes().release(StoreKeys.outcome(it.actor(), home.location().era(), it.id()));
     } else if (home.region() != 0 && it.hopsLeft() > 0) {
       shard.send(home.region(), new Release(it.actor(), it.id(), false, it.hopsLeft() - 1));
     }
   }
 
   private void inherit(int from, Bequest bequest) {
-    if (shard.sealed() && from != shard.site().cluster().region()) {
+    if (shard.sealed() && from != shard.host().cluster().region()) {
       return;
     }
     // Saved with the answer, so that no crash sets the clock far back from what the sender is told.
@@ -301,7 +301,7 @@ public final class Ownership {
     Map<ActorId, List<Store.Entry>> outcomes = new LinkedHashMap<>();
     List<Store.Entry> memories = new ArrayList<>(bequest.memories());
     shard
-        .memories()
+        .outcomes()
         .inherit(memories.stream().filter(it -> StoreKeys.isErasure(it.key())).toList());
     memories.removeIf(it -> StoreKeys.isErasure(it.key()));
     memories.removeIf(shard.witnesses()::inherit);
@@ -310,7 +310,7 @@ public final class Ownership {
       if (StoreKeys.isOutcome(entry.key())) {
         outcomes.computeIfAbsent(StoreKeys.actorOf(entry.key()), _ -> new ArrayList<>()).add(entry);
       } else {
-        shard.memories().inherit(List.of(entry));
+        shard.outcomes().inherit(List.of(entry));
       }
     }
     int[] unsaved = {bequest.pointers().size() + outcomes.size() + 2};
@@ -329,7 +329,7 @@ public final class Ownership {
                 home -> {
                   // Once their handover has come, a key may have been forgotten and used again.
                   entries.removeIf(it -> home.hasHad(StoredOutcome.read(it.value()).generation()));
-                  shard.memories().inherit(entries);
+                  shard.outcomes().inherit(entries);
                   saved.run();
                 }));
     for (Moved pointer : bequest.pointers()) {

@@ -104,7 +104,7 @@ public final class OwnershipRecord extends Activation {
     settle(new Location(ownRegion(), generation));
     long shiftS = shard.clockS() - arrival.clockS();
     resident().readHeader(header, shiftS);
-    shard.memories().inherit(arrival.memories());
+    shard.outcomes().inherit(arrival.memories());
     if (affairs() instanceof ActorEffects affairs) {
       affairs.arrived(shiftS, arrival.memories());
     }
@@ -116,7 +116,7 @@ public final class OwnershipRecord extends Activation {
     if (sequencer != null) {
       sequencer.feed().adopt(verdicts);
     }
-    site.stats().add(HostStats.Event.HANDOVER_TAKEN);
+    host.stats().add(HostStats.Event.HANDOVER_TAKEN);
     announce();
     beforeCalls.run();
     found();
@@ -155,7 +155,7 @@ public final class OwnershipRecord extends Activation {
 
   private void announce() {
     Location here = location;
-    shard.afterCommit(() -> site.directory().follow(id, here));
+    shard.afterCommit(() -> host.directory().follow(id, here));
   }
 
   void receive(Taken taken) {
@@ -203,7 +203,7 @@ public final class OwnershipRecord extends Activation {
   public void inherit(Location pointer) {
     learn(pointer);
     if (standing == Standing.POINTER) {
-      site.stats().add(HostStats.Event.POINTER_INHERITED);
+      host.stats().add(HostStats.Event.POINTER_INHERITED);
       write(StoredState.NO_BYTES, null);
     }
   }
@@ -212,7 +212,7 @@ public final class OwnershipRecord extends Activation {
    * Gives the actor up, if it is here and fit to go. From this batch on, the region only forwards.
    */
   void moveTo(int region) {
-    Topology topology = site.cluster().topology();
+    Topology topology = host.cluster().topology();
     if (topology.recovering()
         || shard.meta().lostLately()
         || standing != Standing.RESIDENT
@@ -220,7 +220,7 @@ public final class OwnershipRecord extends Activation {
         || (resident().sequencer() instanceof Sequencer it && !it.fitToHandOver())) {
       return;
     }
-    site.stats().add(HostStats.Event.HANDOVER_STARTED);
+    host.stats().add(HostStats.Event.HANDOVER_STARTED);
     resident().retire();
     standing = Standing.MOVING;
     location = new Location(topology.successor(region), location.generation() + 1);
@@ -240,9 +240,9 @@ public final class OwnershipRecord extends Activation {
   private void create(boolean orphan, Runnable beforeCalls) {
     if (standing == Standing.POINTER) {
       boolean forLeaver =
-          location.region() != ownRegion() && !site.cluster().topology().lost(location.region());
+          location.region() != ownRegion() && !host.cluster().topology().lost(location.region());
       if (orphan) {
-        settle(location.restoredIn(ownRegion(), site.cluster().topology().era()));
+        settle(location.restoredIn(ownRegion(), host.cluster().topology().era()));
         announce();
       } else {
         settle(new Location(ownRegion(), 1));
@@ -318,7 +318,7 @@ public final class OwnershipRecord extends Activation {
 
   /** The region that now answers for the location, or 0 if none is known. */
   int region() {
-    return site.cluster().topology().successor(location.region());
+    return host.cluster().topology().successor(location.region());
   }
 
   boolean occupied() {
@@ -406,7 +406,7 @@ public final class OwnershipRecord extends Activation {
   @Override
   protected void afterLoad() {
     if (occupied() && singleInstance()) {
-      site.reads().lead().loaded();
+      host.reads().lead().loaded();
     }
   }
 
@@ -529,7 +529,7 @@ public final class OwnershipRecord extends Activation {
   }
 
   private int ownRegion() {
-    return site.cluster().region();
+    return host.cluster().region();
   }
 
   @Nullable ActorEffects affairs() {
@@ -541,7 +541,7 @@ public final class OwnershipRecord extends Activation {
   }
 
   private byte[] header() {
-    Output out = new OwnershipHeader(standing, location).write(site.scratch().truncate(0));
+    Output out = new OwnershipHeader(standing, location).write(host.scratch().truncate(0));
     if (resident != null) {
       resident.writeHeader(out);
     }

@@ -40,7 +40,7 @@ final class PutAwayActors {
       held.put(actor, new Held(home.state().length, affairs.participant().holdStart()));
     }
     if (awaitingTurn.add(actor)) {
-      shard.site().retries().add(shard, wake -> giveTurn(actor, wake));
+      shard.host().retries().add(shard, wake -> giveTurn(actor, wake));
     }
     return true;
   }

@@ -49,7 +49,7 @@ public final class ShardClaims {
   public void claim(ActorId actor, int region, Consumer<Result<Claim>> done) {
     int begunBefore = answersBegun;
     shard
-        .site()
+        .host()
         .directory()
         .claim(
             actor,
@@ -58,7 +58,7 @@ public final class ShardClaims {
               if (answersBegun == begunBefore) {
                 done.accept(result);
               } else {
-                shard.site().stats().add(HostStats.Event.CLAIM_DROPPED);
+                shard.host().stats().add(HostStats.Event.CLAIM_DROPPED);
                 done.accept(new Result.Failed<>(DirectoryCheck.UNFINISHED));
               }
             });
@@ -92,7 +92,7 @@ public final class ShardClaims {
   public void answer(DirectoryCheck check, NameRefills refills) {
     if (answering
         || answeredRound == check.round()
-        || !check.awaits(shard.site().cluster().region(), shard.number())
+        || !check.awaits(shard.host().cluster().region(), shard.number())
         || !shard.witnesses().trusted()) {
       return;
     }
@@ -125,9 +125,9 @@ public final class ShardClaims {
 
   private void report(long round) {
     CheckAnswer answer =
-        new CheckAnswer.ShardChecked(round, shard.site().cluster().region(), shard.number());
+        new CheckAnswer.ShardChecked(round, shard.host().cluster().region(), shard.number());
     shard
-        .site()
+        .host()
         .directory()
         .answer(
             answer,

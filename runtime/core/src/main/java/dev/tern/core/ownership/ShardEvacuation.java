@@ -71,13 +71,13 @@ public final class ShardEvacuation {
 
   /** What the shard has long been waiting for and what to do about it, or nothing. */
   public String obstacle() {
-    return emptied || shard.site().loop().millis() - awaitedSinceMs < STUCK_AFTER_MS ? "" : awaited;
+    return emptied || shard.host().loop().millis() - awaitedSinceMs < STUCK_AFTER_MS ? "" : awaited;
   }
 
   private void await(String what) {
     if (!what.equals(awaited)) {
       awaited = what;
-      awaitedSinceMs = shard.site().loop().millis();
+      awaitedSinceMs = shard.host().loop().millis();
     }
   }
 
@@ -89,7 +89,7 @@ public final class ShardEvacuation {
     if (!shard.witnesses().trusted()) {
       return name + " may not move until the other regions have answered for this one's store";
     }
-    int heir = shard.site().cluster().topology().successor(shard.heir());
+    int heir = shard.host().cluster().topology().successor(shard.heir());
     if (shard.reaches(heir) && !shard.witnesses().mayHandOver(heir)) {
       return name + " may not move until a third region is within reach";
     }
@@ -215,7 +215,7 @@ public final class ShardEvacuation {
 
   /** Returns whether the copies are closed, and their journals empty. */
   private boolean closeIfDue() {
-    boolean heirAway = !shard.reaches(shard.site().cluster().topology().successor(shard.heir()));
+    boolean heirAway = !shard.reaches(shard.host().cluster().topology().successor(shard.heir()));
     boolean stranded = journalsStranded.getAsBoolean();
     boolean due = exodus.over() && !heirAway && !stranded;
     shard.meta().holdCopies(due);
@@ -259,7 +259,7 @@ public final class ShardEvacuation {
     Runnable last =
         () -> {
           // The heir has no use for its own mark.
-          if (shard.site().links().others().size() > 1) {
+          if (shard.host().links().others().size() > 1) {
             clocks.add(shard.witnesses().othersMarks());
           }
           clocks.addAll(shard.forgotten().entries());

@@ -55,7 +55,7 @@ final class SharedPeeks {
                 peek();
               }
             });
-    HostContext site = shard.site();
-    site.directory().peek(home.id(), site.cluster().region(), site.ofClaims().watch(tell));
+    HostContext host = shard.host();
+    host.directory().peek(home.id(), host.cluster().region(), host.ofClaims().watch(tell));
   }
 }

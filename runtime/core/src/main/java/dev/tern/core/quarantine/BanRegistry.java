@@ -42,7 +42,7 @@ final class BanRegistry {
         StoreKeys.quarantine(),
         stored -> {
           stored.map(Input::new).ifPresent(log::read);
-          long nowMs = shard.site().loop().wallMs();
+          long nowMs = shard.host().loop().wallMs();
           log.release(it -> it.build() != build && nowMs - it.sinceMs() > OTHER_BUILDS_KEPT_MS);
           loaded = true;
           startAnnouncing();
@@ -75,7 +75,7 @@ final class BanRegistry {
   private List<StopReport> add(List<StopReport> offences) {
     List<StopReport> added = new ArrayList<>();
     for (StopReport each : offences) {
-      if (log.add(each.at(shard.site().loop().wallMs()))) {
+      if (log.add(each.at(shard.host().loop().wallMs()))) {
         added.add(each);
       }
     }
@@ -90,7 +90,7 @@ final class BanRegistry {
     }
     var message =
         new ShardMessage.Offences(new Output().writeList(news, StopReport::write).toBytes());
-    Cluster cluster = shard.site().cluster();
+    Cluster cluster = shard.host().cluster();
     for (int region : cluster.topology().othersThan(cluster.region())) {
       shard.send(region, message);
     }
@@ -127,7 +127,7 @@ final class BanRegistry {
   }
 
   private void announce() {
-    long nowMs = shard.site().loop().wallMs();
+    long nowMs = shard.host().loop().wallMs();
     if (log.release(it -> it.lapsedAt(nowMs))) {
       save();
     }
@@ -138,7 +138,7 @@ final class BanRegistry {
     QuarantineMessage bans = bans(List.of());
     shard.afterCommit(
         () -> {
-          Quarantine.hostsIn(shard.site().cluster()).forEach(host -> network.peer(host).send(bans));
+          Quarantine.hostsIn(shard.host().cluster()).forEach(host -> network.peer(host).send(bans));
           shard.schedule(ANNOUNCE_EVERY_MS, this::announce);
         });
   }

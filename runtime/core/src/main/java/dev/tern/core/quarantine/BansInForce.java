@@ -1,6 +1,7 @@
 package dev.tern.core.quarantine;
 
 import dev.tern.core.ActorId;
+import dev.tern.core.call.CallerNames;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;

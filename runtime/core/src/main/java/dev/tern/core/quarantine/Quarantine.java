@@ -6,14 +6,16 @@ import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.RunStopped;
 import dev.tern.core.ActorId;
-import dev.tern.core.Catalog;
 import dev.tern.core.Limits;
+import dev.tern.core.call.CallerNames;
 import dev.tern.core.cluster.Routes;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Network;
 import dev.tern.core.port.Peer;
 import dev.tern.core.port.Protocol;
+import dev.tern.core.schema.Catalog;
+import dev.tern.core.shard.Bans;
 import dev.tern.core.shard.CallAttempt;
 import dev.tern.core.shard.HostStats;
 import dev.tern.core.shard.Shard;
@@ -31,7 +33,7 @@ import org.slf4j.LoggerFactory;
  * What one host declines to run. Its own offences count at once, with no wait for a store or
  * another host, and it reports them to the {@link BanRegistry}, whose bans then replace its own.
  */
-public final class Quarantine {
+public final class Quarantine implements Bans {
   /** In place of a ban's id. */
   public static final String ALL = "all";
 
@@ -78,15 +80,12 @@ public final class Quarantine {
     }
   }
 
-  /** Whether any run may be declined. Test it before working out who a caller is. */
+  @Override
   public boolean active() {
     return !inForce.isEmpty();
   }
 
-  /**
-   * Null if a new call may run. A wide ban closes nothing, unless leaks have ended nodes: it only
-   * makes calls leave the loop to others after each stop.
-   */
+  @Override
   public @Nullable Answer objection(CallAttempt attempt) {
     if (!active()) {
       return null;
@@ -106,10 +105,7 @@ public final class Quarantine {
     return refusal(ban);
   }
 
-  /**
-   * Null if a new call may leave letters, reminders or timers. They would have to be run, so this
-   * is where one whose letters keep being stopped is held back. A service's count as the actor's.
-   */
+  @Override
   public @Nullable Answer objectionToEffects(CallAttempt attempt) {
     if (!active()) {
       return null;
@@ -124,10 +120,7 @@ public final class Quarantine {
     return ban == null ? null : refusal(ban);
   }
 
-  /**
-   * Whether a stop is no verdict. A limit that was cut by others' stops convicts only a player who
-   * has been stopped before, or one rogue could have every slower call rejected.
-   */
+  @Override
   public boolean excuses(RunStopped stop, String caller) {
     return stop.cutShort() && CallerNames.isOne(caller) && !log.names(caller);
   }
@@ -144,17 +137,13 @@ public final class Quarantine {
             .formatted(ban.id()));
   }
 
-  /**
-   * Whether a letter, a reminder or a timer must wait. It was promised a turn, so a ban only makes
-   * it leave the loop to others after each stop, unless its like has cost a node, or may be leaking
-   * on all of them.
-   */
+  @Override
   public boolean delays(String caller, ActorId actor, int method) {
     return guardsNodesFrom(caller, actor, method)
         || (covering(caller, actor, method) != null && resting());
   }
 
-  /** Whether a reminder or a timer must wait for the end of a ban. It holds up no other. */
+  @Override
   public boolean holds(String caller, ActorId actor, int method) {
     return active()
         && (covering(CallerNames.sendingBy(caller), actor, method) != null
@@ -166,12 +155,12 @@ public final class Quarantine {
         || covering(CallerNames.backlogOf(caller), actor, method) != null;
   }
 
-  /** Whether a run of the method has cost a node, so that all accepted work of it must wait. */
+  @Override
   public boolean condemns(ActorId actor, int method) {
     return covering(CallerNames.ANYONE, actor, method) != null;
   }
 
-  /** The same, of any method of the actor. */
+  @Override
   public boolean condemnsAnyOf(ActorId actor) {
     return inForce.condemnsAnyOf(actor);
   }
@@ -180,7 +169,7 @@ public final class Quarantine {
     return inForce.covering(caller, actor, method);
   }
 
-  /** Whom a letter, a reminder or a timer is held against. Its player may be empty. */
+  @Override
   public String callerOf(String player, ActorId sender, ActorId receiver) {
     if (!player.isEmpty()) {
       return player;
@@ -192,7 +181,7 @@ public final class Quarantine {
     return CallerNames.ofActor(nameOfType(sender.type()), sender.key());
   }
 
-  /** Call it besides {@link #stopped}, if the run was that of a letter, a reminder or a timer. */
+  @Override
   public void letterStopped(StoppedRun of) {
     if (CallerNames.isOne(of.caller())) {
       stopped(CallerNames.sendingBy(of.caller()), of.actor(), of.method());
@@ -202,17 +191,18 @@ public final class Quarantine {
     }
   }
 
+  @Override
   public void stopped(CallAttempt attempt) {
     stopped(attempt.caller(), attempt.call().actor(), attempt.call().method());
   }
 
-  /** Holds a run that was stopped against its caller. */
+  @Override
   public void stopped(String caller, ActorId actor, int method) {
     restUntilMs = loop.millis() + REST_MS;
     count(new StopReport(loop.random().nextLong(), build, caller, actor, method, loop.wallMs()));
   }
 
-  /** The same again, if it took too much memory, in case that is found to have stayed taken. */
+  @Override
   public void filledHeap(String caller, ActorId actor, int method) {
     distress.noteFilledHeap(new StopReport(0, build, caller, actor, method, loop.wallMs()));
   }
@@ -229,7 +219,7 @@ public final class Quarantine {
             loop.random().nextLong(), build, CallerNames.ANYONE, actor, method, loop.wallMs()));
   }
 
-  /** Takes what another region's keeper has passed on. */
+  @Override
   public void offencesAbroad(byte[] offences) {
     if (keeper != null) {
       keeper.countFromAbroad(offences);

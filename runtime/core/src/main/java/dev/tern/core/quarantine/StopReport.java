@@ -3,6 +3,7 @@ package dev.tern.core.quarantine;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
+import dev.tern.core.call.CallerNames;
 
 /**
  * One run that was stopped.

@@ -2,6 +2,7 @@ package dev.tern.core.quarantine;
 
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
+import dev.tern.core.call.CallerNames;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

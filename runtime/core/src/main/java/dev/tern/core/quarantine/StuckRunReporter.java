@@ -1,6 +1,7 @@
 package dev.tern.core.quarantine;
 
 import dev.tern.core.ActorId;
+import dev.tern.core.call.CallerNames;
 import dev.tern.core.cluster.Routes;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;

@@ -1,12 +1,12 @@
 package dev.tern.core.recovery;
 
 import dev.tern.api.spi.Malformed;
-import dev.tern.core.Catalog;
 import dev.tern.core.cluster.MembershipStatus;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Peer;
 import dev.tern.core.port.Result;
+import dev.tern.core.schema.Catalog;
 import dev.tern.core.shard.HostContext;
 import dev.tern.core.shard.LetterHolds;
 import dev.tern.core.shard.Shard;
@@ -25,7 +25,7 @@ public final class RecoveryHandler {
       new RecoveryResponse.Trouble(
           "the shard has changed hosts, or another command is reading it", false);
 
-  private final HostContext site;
+  private final HostContext host;
   private final Catalog catalog;
   private final IntFunction<@Nullable ShardContents> served;
 
@@ -37,8 +37,8 @@ public final class RecoveryHandler {
    * @param served gives a shard by its number, or null if it is not open on this host
    */
   public RecoveryHandler(
-      HostContext site, Catalog catalog, IntFunction<@Nullable ShardContents> served) {
-    this.site = site;
+      HostContext host, Catalog catalog, IntFunction<@Nullable ShardContents> served) {
+    this.host = host;
     this.catalog = catalog;
     this.served = served;
   }
@@ -53,7 +53,7 @@ public final class RecoveryHandler {
     Consumer<RecoveryResponse> atOnce =
         finding -> from.send(new RecoveryMessage.Reply(request.ticket(), finding));
     if (request.region() != RecoveryMessage.ANY_REGION
-        && request.region() != site.cluster().region()) {
+        && request.region() != host.cluster().region()) {
       answer.accept(new RecoveryResponse.Trouble("the host is not in that region", false));
       return;
     }
@@ -91,7 +91,7 @@ public final class RecoveryHandler {
     if (reply.finding() instanceof RecoveryResponse.Done
         || reply.finding() instanceof RecoveryResponse.Verdicts
         || reply.finding() instanceof RecoveryResponse.Sightings) {
-      site.standby().gate().send(to, reply);
+      host.standby().gate().send(to, reply);
     } else {
       to.send(reply);
     }
@@ -100,16 +100,16 @@ public final class RecoveryHandler {
   /** A version that is already installed changes nothing, and is answered with the latest. */
   private void look(Consumer<RecoveryResponse> answer) {
     propose(
-        site.cluster().topology(),
+        host.cluster().topology(),
         finding ->
             answer.accept(
                 finding instanceof RecoveryResponse.Outlook
                     ? finding
-                    : new RecoveryResponse.Outlook(site.cluster().topology())));
+                    : new RecoveryResponse.Outlook(host.cluster().topology())));
   }
 
   private void propose(Topology next, Consumer<RecoveryResponse> answer) {
-    site.directory()
+    host.directory()
         .propose(
             next,
             result ->
@@ -123,13 +123,13 @@ public final class RecoveryHandler {
   }
 
   private void noteBackup(Consumer<RecoveryResponse> answer) {
-    site.stats().noteBackup(site.loop().wallMs());
+    host.stats().noteBackup(host.loop().wallMs());
     answer.accept(new RecoveryResponse.Done());
   }
 
   private RecoveryResponse heardWithin(int ms) {
     return new RecoveryResponse.Heard(
-        site.cluster().links().stream()
+        host.cluster().links().stream()
             .filter(it -> it.answeredWithin(ms))
             .map(MembershipStatus.Link::region)
             .toList());
@@ -138,7 +138,7 @@ public final class RecoveryHandler {
   private void enter(int shard, Consumer<RecoveryResponse> answer, Consumer<ShardContents> turn) {
     if (served.apply(shard) instanceof ShardContents contents) {
       contents.shard().run(() -> turn.accept(contents));
-    } else if (site.cluster().owner(shard) instanceof Address owner) {
+    } else if (host.cluster().owner(shard) instanceof Address owner) {
       answer.accept(new RecoveryResponse.Elsewhere(owner));
     } else {
       answer.accept(new RecoveryResponse.Trouble("the shard has no owner", false));
@@ -164,14 +164,14 @@ public final class RecoveryHandler {
     Runnable shipped = () -> answer.accept(new RecoveryResponse.CaptureChecked(trusted, true));
     Runnable unshipped = () -> answer.accept(new RecoveryResponse.CaptureChecked(trusted, false));
     if (check.awaitsStandby()) {
-      shard.afterCommit(() -> site.standby().gate().whenSafe(shipped, unshipped));
+      shard.afterCommit(() -> host.standby().gate().whenSafe(shipped, unshipped));
     } else {
       unshipped.run();
     }
   }
 
   private void bind(Shard shard, RecoveryRequest.Bind bind, Consumer<RecoveryResponse> answer) {
-    Topology known = site.cluster().topology();
+    Topology known = host.cluster().topology();
     if (known.version() < bind.topologyVersion()) {
       answer.accept(new RecoveryResponse.Trouble("the host has not yet heard of the loss", false));
       return;
@@ -190,13 +190,13 @@ public final class RecoveryHandler {
       earlier.abandon("another backup is reading the shard");
     }
     capture.start(answer);
-    site.loop().scheduleMs(CAPTURE_PATIENCE_MS, () -> expire(capture, 0));
+    host.loop().scheduleMs(CAPTURE_PATIENCE_MS, () -> expire(capture, 0));
   }
 
   private void expire(ShardCapture capture, int pagesBefore) {
     int pages = capture.pagesAsked();
     if (pages > pagesBefore) {
-      site.loop().scheduleMs(CAPTURE_PATIENCE_MS, () -> expire(capture, pages));
+      host.loop().scheduleMs(CAPTURE_PATIENCE_MS, () -> expire(capture, pages));
     } else {
       capture.abandon("the reader was away for too long");
       captures.remove(capture.shard.number(), capture);
@@ -211,7 +211,7 @@ public final class RecoveryHandler {
 
   private void survey(
       ShardContents contents, RecoveryRequest.Survey errand, Consumer<RecoveryResponse> answer) {
-    if (site.cluster().topology().version() < errand.topologyVersion()) {
+    if (host.cluster().topology().version() < errand.topologyVersion()) {
       answer.accept(
           new RecoveryResponse.Trouble("the host has not yet heard of the restore", false));
       return;

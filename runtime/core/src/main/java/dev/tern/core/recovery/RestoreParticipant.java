@@ -6,7 +6,6 @@ import dev.tern.api.Instances;
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Answer;
 import dev.tern.core.ActorId;
-import dev.tern.core.Catalog;
 import dev.tern.core.Check;
 import dev.tern.core.copy.Copy;
 import dev.tern.core.directory.Claim;
@@ -17,6 +16,7 @@ import dev.tern.core.link.ShardMessage;
 import dev.tern.core.ownership.OwnershipRecord;
 import dev.tern.core.ownership.ShardClaims;
 import dev.tern.core.port.Result;
+import dev.tern.core.schema.Catalog;
 import dev.tern.core.sequencer.Sequencer;
 import dev.tern.core.sequencer.VerdictPage;
 import dev.tern.core.shard.StoreKeys;
@@ -211,7 +211,7 @@ final class RestoreParticipant extends ShardReader {
     if (!bequest.pointers().stream().allMatch(pointer -> hosts(pointer.actor(), answer))) {
       return;
     }
-    shard.memories().inherit(bequest.memories());
+    shard.outcomes().inherit(bequest.memories());
     int[] unsaved = {1};
     Runnable saved =
         () -> {
@@ -274,6 +274,6 @@ final class RestoreParticipant extends ShardReader {
   }
 
   private Topology topology() {
-    return shard.site().cluster().topology();
+    return shard.host().cluster().topology();
   }
 }

@@ -108,7 +108,7 @@ final class BatchOrderer {
       InboxBudget room,
       Saver saver) {
     this.shard = shard;
-    this.loop = shard.site().loop();
+    this.loop = shard.host().loop();
     this.activation = activation;
     this.seat = seat;
     this.feed = feed;
@@ -170,7 +170,7 @@ final class BatchOrderer {
       supply(stint);
       return;
     }
-    if (shard.site().sequencerStops().stopInTurn() || shard.site().slowCalls().turnIsSpent()) {
+    if (shard.host().sequencerStops().stopInTurn() || shard.host().slowCalls().turnIsSpent()) {
       scheduleSlice();
       return;
     }
@@ -199,7 +199,7 @@ final class BatchOrderer {
     long updateBytes = orderedBytes;
     boolean large =
         saved.length >= LARGE_STATE_BYTES
-            && orderedUpdates >= shard.site().thresholds().offloadedUpdates();
+            && orderedUpdates >= shard.host().thresholds().offloadedUpdates();
     if (stint == null && (!large || retired)) {
       took(ordered.isEmpty() ? null : StateCheckpoint.take(seat.live(), saved, costs, updateBytes));
       return;
@@ -258,10 +258,10 @@ final class BatchOrderer {
       shard.afterCommit(pause());
       return false;
     }
-    SlowCalls slowCalls = shard.site().slowCalls();
+    SlowCalls slowCalls = shard.host().slowCalls();
     boolean many =
         orderedNanos > LONGEST_UNDO_NANOS
-            || turn.from().waitingUpdates() >= shard.site().thresholds().offloadedUpdates();
+            || turn.from().waitingUpdates() >= shard.host().thresholds().offloadedUpdates();
     Map<CallId, StoredOutcome> decidedKeys = new HashMap<>();
     BatchExecution next = takeOut(turn, decidedKeys);
     if (!many && !slowCalls.anyLately() && !next.retrial) {
@@ -294,7 +294,7 @@ final class BatchOrderer {
   }
 
   private boolean storeIsBehind() {
-    return shard.batchFull() || shard.site().unconfirmed().halfUsed();
+    return shard.batchFull() || shard.host().unconfirmed().halfUsed();
   }
 
   private boolean singly() {
@@ -315,9 +315,9 @@ final class BatchOrderer {
     boolean checkingSize = batchesToCheck > 0 || suspects.careful();
     KeyVerdicts.Judge judge = sharedKeys.judgeOf(turn.batch(), decidedKeys);
     BatchExecution next = new BatchExecution(from, turn.batch(), judge, suspects, checkingSize);
-    next.setVerdictOnAll(shard.site().standby().verdictOnAllOf(activation.id()));
+    next.setVerdictOnAll(shard.host().standby().verdictOnAllOf(activation.id()));
     if (from.owedBytes() > MAX_RESULT_BYTES_WHEN_LOST
-        && shard.site().cluster().topology().lost(from.region)) {
+        && shard.host().cluster().topology().lost(from.region)) {
       next.shedResults();
     }
     FairBatchScheduler.take(feed.followers(), from);
@@ -342,7 +342,7 @@ final class BatchOrderer {
   private void lend(OffloadedOrdering lent) {
     stint = lent;
     unpinStint = activation.pinned(() -> {});
-    shard.site().stats().add(HostStats.Event.ORDERED_ASIDE);
+    shard.host().stats().add(HostStats.Event.ORDERED_ASIDE);
     lent.start();
     signalWhileLent();
   }
@@ -452,7 +452,7 @@ final class BatchOrderer {
   private void took(@Nullable StateCheckpoint taken) {
     checkpointing = false;
     if (taken != null && taken.state() == null && !takeBackIfStopped(null)) {
-      shard.site().stats().add(HostStats.Event.STATE_TOO_LARGE);
+      shard.host().stats().add(HostStats.Event.STATE_TOO_LARGE);
       batchesToCheck = ordered.size();
       takeBack();
     }

@@ -5,7 +5,6 @@ import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
 import dev.tern.core.activation.SavePacer;
 import dev.tern.core.directory.Topology;
-import dev.tern.core.link.SendPacer;
 import dev.tern.core.link.ShardMessage;
 import dev.tern.core.link.ShardMessage.Ahead;
 import dev.tern.core.link.ShardMessage.Cached;
@@ -14,6 +13,7 @@ import dev.tern.core.link.ShardMessage.Push;
 import dev.tern.core.link.ShardMessage.Step;
 import dev.tern.core.link.ShardMessage.Subscribe;
 import dev.tern.core.shard.HostStats;
+import dev.tern.core.shard.SendPacer;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.state.LiveState;
@@ -95,7 +95,7 @@ public final class CopyReplicator {
       follower.cachedVersion = CopyProgress.UNKNOWN;
       follower.baseVersion = CopyProgress.UNKNOWN;
       follower.catchingUp = true;
-      follower.awaitFrom(shard.site().loop().millis());
+      follower.awaitFrom(shard.host().loop().millis());
     }
     pace.request();
   }
@@ -114,7 +114,7 @@ public final class CopyReplicator {
 
   /** Pushes again to each copy that has been silent for too long. */
   public void pursue(long nowMs) {
-    Topology topology = shard.site().cluster().topology();
+    Topology topology = shard.host().cluster().topology();
     for (CopyProgress follower : followers) {
       if (!follower.behind(seat.savedVersion())) {
         continue;
@@ -151,7 +151,7 @@ public final class CopyReplicator {
 
   /** Takes a region's answer to a {@link LinkProbe}. */
   public void probed(int region, long ticket) {
-    follower(region).window.probed(ticket, shard.site().loop().millis());
+    follower(region).window.probed(ticket, shard.host().loop().millis());
   }
 
   /** The verdicts that must go with a handover. */
@@ -199,7 +199,7 @@ public final class CopyReplicator {
     enrol(follower, message.subscription());
     follower.cachedVersion = Math.min(follower.cachedVersion, message.version());
     follower.baseVersion = message.version();
-    follower.awaitFrom(shard.site().loop().millis());
+    follower.awaitFrom(shard.host().loop().millis());
     follower.catchingUp = true;
     pace.request();
   }
@@ -212,7 +212,7 @@ public final class CopyReplicator {
     CopyProgress follower = follower(region);
     if (!follower.following) {
       enrol(follower, subscription);
-      follower.awaitFrom(shard.site().loop().millis());
+      follower.awaitFrom(shard.host().loop().millis());
       pace.request();
     }
     if (headerChanged) {
@@ -257,7 +257,7 @@ public final class CopyReplicator {
     take(follower, message.position());
     if (message.version() > follower.cachedVersion || follower.untakenBytes < untakenBefore) {
       follower.cachedVersion = Math.max(follower.cachedVersion, message.version());
-      follower.awaitFrom(shard.site().loop().millis());
+      follower.awaitFrom(shard.host().loop().millis());
     }
     follower.idle = message.idle();
     if (!follower.holdsNews()) {
@@ -277,7 +277,7 @@ public final class CopyReplicator {
   void restartWaits() {
     for (CopyProgress follower : followers) {
       if (!marked || !follower.behind(seat.savedVersion())) {
-        follower.awaitFrom(shard.site().loop().millis());
+        follower.awaitFrom(shard.host().loop().millis());
       }
     }
   }
@@ -343,7 +343,7 @@ public final class CopyReplicator {
     if (!news || (!follower.following && follower.untaken.isEmpty())) {
       return;
     }
-    if (follower.behind(version) && follower.window.isShut(shard.site().loop().millis())) {
+    if (follower.behind(version) && follower.window.isShut(shard.host().loop().millis())) {
       follower.withheld = new ArrayList<>(fresh);
       return;
     }
@@ -358,7 +358,7 @@ public final class CopyReplicator {
     List<byte[]> lastPages = new ArrayList<>(1);
     int lastBytes = 0;
     for (VerdictPage page : pages) {
-      if (lastBytes >= shard.site().thresholds().pushBytes()) {
+      if (lastBytes >= shard.host().thresholds().pushBytes()) {
         send(follower, new Ahead(id, lastPages), lastBytes);
         lastPages = new ArrayList<>(2);
         lastBytes = 0;
@@ -371,7 +371,7 @@ public final class CopyReplicator {
       stepBytes += step.bytes().length;
     }
     boolean heavy = verdicts > LIGHT_VERDICTS || stepBytes > LIGHT_BYTES;
-    shard.site().stats().add(HostStats.Event.PUSH_HEAVY, heavy ? 1 : 0);
+    shard.host().stats().add(HostStats.Event.PUSH_HEAVY, heavy ? 1 : 0);
     Push push =
         new Push(
             id,
@@ -386,7 +386,7 @@ public final class CopyReplicator {
             shard.exit().lagMs());
     boolean taken =
         !heavy
-            && verdicts <= shard.site().thresholds().updatesAtOnce()
+            && verdicts <= shard.host().thresholds().updatesAtOnce()
             && isInStepHere(follower)
             && shard.offer(push);
     long repeatedBytes =
@@ -394,7 +394,7 @@ public final class CopyReplicator {
     boolean mayWait = !heavy && verdicts == 0 && !follower.catchingUp;
     follower.pushing(version, heavy);
     if (taken) {
-      shard.site().stats().add(HostStats.Event.PUSH_TAKEN_AT_ONCE);
+      shard.host().stats().add(HostStats.Event.PUSH_TAKEN_AT_ONCE);
       follower.cachedVersion = version;
       follower.unwritten.forEach(_ -> follower.takeFirst());
       follower.unwritten.clear();
@@ -406,19 +406,19 @@ public final class CopyReplicator {
   }
 
   private void probeIfLarge(CopyProgress follower, long pushedBytes) {
-    if (pushedBytes > LIGHT_BYTES && follower.region != shard.site().cluster().region()) {
+    if (pushedBytes > LIGHT_BYTES && follower.region != shard.host().cluster().region()) {
       long ticket = shard.nextTicket();
       shard.afterCommit(
-          () -> follower.window.sent(ticket, pushedBytes, shard.site().loop().millis()));
+          () -> follower.window.sent(ticket, pushedBytes, shard.host().loop().millis()));
       send(follower, new LinkProbe(id, ticket), 0);
     }
   }
 
   /** News is held only once it is confirmed, so that it can leave without the store. */
   private void confirmed(CopyProgress follower, Push push, int bytes, boolean mayWait) {
-    if (mayWait && follower.holdsNews() && !shard.tenure().ending()) {
-      shard.site().stats().add(HostStats.Event.PUSH_HELD);
-      follower.hold(push, shard.site().loop().millis());
+    if (mayWait && follower.holdsNews() && !shard.lease().ending()) {
+      shard.host().stats().add(HostStats.Event.PUSH_HELD);
+      follower.hold(push, shard.host().loop().millis());
     } else {
       follower.sentVersion = push.version();
       sendConfirmed(follower, follower.withHeldNews(push), bytes);
@@ -433,7 +433,7 @@ public final class CopyReplicator {
 
   /** Whether it is this region's copy, and has taken all but the save that has just been made. */
   private boolean isInStepHere(CopyProgress follower) {
-    return follower.region == shard.site().cluster().region()
+    return follower.region == shard.host().cluster().region()
         && !follower.catchingUp
         && follower.cachedVersion == follower.baseVersion
         && follower.untaken.size() == follower.unwritten.size()
@@ -445,7 +445,7 @@ public final class CopyReplicator {
   }
 
   private void sendConfirmed(CopyProgress follower, ShardMessage message, int bytes) {
-    if (follower.region == shard.site().cluster().region()) {
+    if (follower.region == shard.host().cluster().region()) {
       shard.send(follower.region, message);
     } else {
       conveyor.add(bytes, () -> shard.send(follower.region, message));
@@ -456,7 +456,7 @@ public final class CopyReplicator {
     List<Step> steps = tail.since(follower.baseVersion);
     if (follower.catchingUp) {
       shard
-          .site()
+          .host()
           .stats()
           .add(
               steps.isEmpty()

@@ -2,7 +2,7 @@ package dev.tern.core.sequencer;
 
 import dev.tern.core.ActorId;
 import dev.tern.core.activation.Activation;
-import dev.tern.core.quarantine.Quarantine;
+import dev.tern.core.shard.Bans;
 import dev.tern.core.shard.Shard;
 
 /**
@@ -26,7 +26,7 @@ final class FatalMethods {
   }
 
   boolean holdUp(UpdateBatch next) {
-    if (!shard.site().quarantine().condemnsAnyOf(id) || !hasAny(next)) {
+    if (!shard.host().bans().condemnsAnyOf(id) || !hasAny(next)) {
       return false;
     }
     if (!waiting) {
@@ -43,12 +43,11 @@ final class FatalMethods {
   }
 
   private boolean hasAny(UpdateBatch batch) {
-    Quarantine quarantine = shard.site().quarantine();
+    Bans bans = shard.host().bans();
     boolean[] found = {false};
     batch.forEach(
         (update, _) ->
-            found[0] =
-                found[0] || (!update.isWithdrawal() && quarantine.condemns(id, update.method())));
+            found[0] = found[0] || (!update.isWithdrawal() && bans.condemns(id, update.method())));
     return found[0];
   }
 }

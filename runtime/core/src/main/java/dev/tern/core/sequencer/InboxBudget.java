@@ -53,7 +53,7 @@ public final class InboxBudget {
   InboxBudget(Shard shard, ActorId id) {
     this.shard = shard;
     this.id = id;
-    this.budget = shard.site().inboxes();
+    this.budget = shard.host().inboxes();
     this.held = new BudgetShare(budget);
   }
 
@@ -89,7 +89,7 @@ public final class InboxBudget {
 
   /** Tells a region where to go on from, since it sent a batch that was not admitted. */
   void redirect(CopyProgress from, UpdateBatch refused) {
-    long nowMs = shard.site().loop().millis();
+    long nowMs = shard.host().loop().millis();
     if (nowMs >= from.room.quietUntilMs) {
       from.room.quietUntilMs = nowMs + ROUND_MS;
       grant(from, refused.last() > from.received);
@@ -142,7 +142,7 @@ public final class InboxBudget {
     return isShort(from, ASSURED_BYTES)
         && (from.awaitsBuildAt == Long.MAX_VALUE || !isCrowded())
         && (weightBytes(batch) <= LARGE_BATCH_BYTES || budget.excessBytes() < budget.limitBytes())
-        && !shard.site().unconfirmed().halfUsed()
+        && !shard.host().unconfirmed().halfUsed()
         && shard.storeTrouble() == null;
   }
 
@@ -157,7 +157,7 @@ public final class InboxBudget {
 
   private void grant(CopyProgress to, boolean dropped) {
     Account account = to.room;
-    long nowMs = shard.site().loop().millis();
+    long nowMs = shard.host().loop().millis();
     long round = Math.floorDiv(nowMs, ROUND_MS);
     account.recentBytes >>= Math.clamp(round - account.round, 0, Long.SIZE - 1);
     account.recentBytes += account.unacknowledgedBytes;
@@ -180,7 +180,7 @@ public final class InboxBudget {
   }
 
   private void endCreditWhenDue(Account account) {
-    long leftMs = account.creditEndsMs - shard.site().loop().millis();
+    long leftMs = account.creditEndsMs - shard.host().loop().millis();
     account.credited = leftMs > 0;
     if (account.credited) {
       shard.schedule(leftMs, () -> endCreditWhenDue(account));

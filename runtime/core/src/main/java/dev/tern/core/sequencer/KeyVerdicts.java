@@ -141,8 +141,8 @@ final class KeyVerdicts {
     for (StoredOutcome each : judge.decided.values()) {
       unsavedBytes += AnswerCodec.payloadBytes(each.answer());
     }
-    shard.site().stats().add(HostStats.Event.KEY_ORDERED_BEFORE, judge.repeats);
-    shard.site().stats().add(HostStats.Event.KEY_TOO_OLD, judge.tooOld);
+    shard.host().stats().add(HostStats.Event.KEY_ORDERED_BEFORE, judge.repeats);
+    shard.host().stats().add(HostStats.Event.KEY_TOO_OLD, judge.tooOld);
   }
 
   boolean saveIsDue() {
@@ -163,7 +163,7 @@ final class KeyVerdicts {
 
   /** Adds the verdicts of the checkpoint to the open batch, which must also hold its state. */
   void save() {
-    saving.forEach((id, it) -> shard.memories().keep(key(id), it.arrivingAt(shard.clockS())));
+    saving.forEach((id, it) -> shard.outcomes().keep(key(id), it.arrivingAt(shard.clockS())));
     saving.clear();
   }
 
@@ -178,7 +178,7 @@ final class KeyVerdicts {
     batch.forEach(
         (update, _) -> {
           if (update.id().named()) {
-            reading.lookups.computeIfAbsent(update.id(), id -> shard.memories().lookUp(key(id)));
+            reading.lookups.computeIfAbsent(update.id(), id -> shard.outcomes().lookUp(key(id)));
           }
         });
     for (OutcomeStore.Lookup lookup : reading.lookups.values()) {

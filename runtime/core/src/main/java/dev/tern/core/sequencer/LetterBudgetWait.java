@@ -61,8 +61,8 @@ final class LetterBudgetWait {
 
   /** Says that a batch has come. A region's backlog may outrun the heartbeat that ends its cut. */
   void heardFrom(int region) {
-    if (!shard.site().links().reachable(region, shard.number())) {
-      heardAtMs = shard.site().loop().millis();
+    if (!shard.host().links().reachable(region, shard.number())) {
+      heardAtMs = shard.host().loop().millis();
     }
   }
 
@@ -73,8 +73,8 @@ final class LetterBudgetWait {
   }
 
   private long returnedAtMs() {
-    return shard.site().links().others().stream()
-        .mapToLong(it -> shard.site().cluster().outageEndedAtMs(it.id(), shard.number()))
+    return shard.host().links().others().stream()
+        .mapToLong(it -> shard.host().cluster().outageEndedAtMs(it.id(), shard.number()))
         .reduce(heardAtMs, Math::max);
   }
 

@@ -128,7 +128,7 @@ public final class Sequencer {
 
   /** Takes a batch of this region's copy, and orders it in this turn if it can. */
   public boolean takeAtOnce(Submit message) {
-    boolean admitted = admit(feed.follower(shard.site().cluster().region()), message);
+    boolean admitted = admit(feed.follower(shard.host().cluster().region()), message);
     if (admitted) {
       orderer.slice();
     }
@@ -245,7 +245,7 @@ public final class Sequencer {
     pending = checkpoint;
     pendingUpdates = updates;
     mayStage = checkpoint != null && checkpoint.change() == null && !retired;
-    checkpointAtMs = shard.site().loop().millis();
+    checkpointAtMs = shard.host().loop().millis();
     if (checkpoint == null) {
       publish();
     } else {
@@ -288,7 +288,7 @@ public final class Sequencer {
     pending = null;
     int writtenBytes = 0;
     if (checkpoint != null) {
-      shard.site().stats().add(HostStats.Event.UPDATE_SEQUENCED, pendingUpdates);
+      shard.host().stats().add(HostStats.Event.UPDATE_SEQUENCED, pendingUpdates);
       verdicts.save();
       writtenBytes = save(checkpoint);
     } else if (feed.headerChanged()) {

@@ -52,13 +52,13 @@ final class SuspectUpdates {
           .computeIfAbsent(in.from.region, _ -> new HashMap<>())
           .put(in.latestPosition(), stop.verdict());
       // It is held against nobody, for it ran well on the state that its caller was shown.
-      shard.site().stats().add(HostStats.Event.RUN_CONVICTED);
+      shard.host().stats().add(HostStats.Event.RUN_CONVICTED);
     } else if (stop.during() != StopCause.During.DECODING) {
       unexplained++;
       savingStopped |= saving;
     }
     shard.stoppedRuns().pause(id, false, culprit != null);
-    return Math.max(shard.site().sequencerStops().join(), shard.stoppedRuns().pauseMs(id, false));
+    return Math.max(shard.host().sequencerStops().join(), shard.stoppedRuns().pauseMs(id, false));
   }
 
   /** Whether to save after each update. One stop may be chance, so it takes two. */

@@ -142,9 +142,9 @@ final class UnsavedVerdicts {
   void stored(CopyProgress by, long ticket) {
     if (sent.get(ticket) instanceof Page page && page.to == by) {
       sent.remove(ticket);
-      shard.site().stats().add(HostStats.Event.RESULTS_STORED_AHEAD, page.verdicts.count());
+      shard.host().stats().add(HostStats.Event.RESULTS_STORED_AHEAD, page.verdicts.count());
       boolean opened =
-          by.ownStore.confirmed(page.verdicts.weightBytes(), shard.site().loop().millis());
+          by.ownStore.confirmed(page.verdicts.weightBytes(), shard.host().loop().millis());
       page.verdicts = Objects.requireNonNull(page.bare);
       page.standing = Standing.UNWRITTEN;
       if (--page.among.unsecured == 0 || opened) {
@@ -155,7 +155,7 @@ final class UnsavedVerdicts {
 
   void declined(CopyProgress by, long ticket) {
     if (sent.get(ticket) instanceof Page page && page.to == by) {
-      distrust(by, shard.site().loop().millis());
+      distrust(by, shard.host().loop().millis());
       giveUpOnLate();
     }
   }
@@ -225,7 +225,7 @@ final class UnsavedVerdicts {
   }
 
   private int pageBytes() {
-    return shard.site().thresholds().verdictPageBytes();
+    return shard.host().thresholds().verdictPageBytes();
   }
 
   private static Page close(CopyProgress to) {
@@ -240,11 +240,11 @@ final class UnsavedVerdicts {
     page.standing = Standing.LOGGED;
     shard.put(page.verdicts.key(activation.id()), page.verdicts.bytes());
     int bytes = page.verdicts.weightBytes();
-    window.written(bytes, shard.site().loop().millis());
+    window.written(bytes, shard.host().loop().millis());
     shard.afterCommit(
         activation.pinned(
             () -> {
-              if (window.confirmed(bytes, shard.site().loop().millis())) {
+              if (window.confirmed(bytes, shard.host().loop().millis())) {
                 logOverdue();
               }
             }));
@@ -252,9 +252,9 @@ final class UnsavedVerdicts {
 
   /** Sends a page to its region, if that is worthwhile and likely to work. */
   private boolean send(Page page) {
-    int here = shard.site().cluster().region();
+    int here = shard.host().cluster().region();
     int there = page.to.region;
-    long nowMs = shard.site().loop().millis();
+    long nowMs = shard.host().loop().millis();
     if (there == here
         || nowMs < page.to.mayStoreResultsAtMs
         || shard.sealed()
@@ -299,7 +299,7 @@ final class UnsavedVerdicts {
   }
 
   private void giveUpOnLate() {
-    long nowMs = shard.site().loop().millis();
+    long nowMs = shard.host().loop().millis();
     for (Iterator<Page> pages = sent.values().iterator(); pages.hasNext(); ) {
       Page page = pages.next();
       if (page.dueMs <= nowMs) {
@@ -325,7 +325,7 @@ final class UnsavedVerdicts {
         return;
       }
       Page page = overdue.remove();
-      shard.site().stats().add(HostStats.Event.RESULTS_LOGGED_LATE, page.verdicts.count());
+      shard.host().stats().add(HostStats.Event.RESULTS_LOGGED_LATE, page.verdicts.count());
       page.among.unsecured--;
       log(page);
     }

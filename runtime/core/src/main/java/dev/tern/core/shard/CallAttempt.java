@@ -5,15 +5,15 @@ import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.Answer;
 import dev.tern.core.ActorId;
 import dev.tern.core.Check;
-import dev.tern.core.access.AuthorizedConnection;
 import dev.tern.core.call.AnswerCodec;
 import dev.tern.core.call.CallMessage;
+import dev.tern.core.call.CallerNames;
+import dev.tern.core.call.CallerPeer;
 import dev.tern.core.directory.Location;
 import dev.tern.core.link.ShardEnvelope;
 import dev.tern.core.link.ShardMessage;
 import dev.tern.core.port.Message;
 import dev.tern.core.port.Peer;
-import dev.tern.core.quarantine.CallerNames;
 import dev.tern.core.sight.CallMeters;
 import dev.tern.core.state.RecordedUpdate;
 import dev.tern.core.state.StoredState;
@@ -94,7 +94,7 @@ public final class CallAttempt implements Runnable, UpdateOrigin {
     CallAttempt nested = new CallAttempt(other, ofOther, taker, null);
     nested.behindGate = true;
     nested.enter(shard);
-    list.open(nested, shard.site().loop().millis());
+    list.open(nested, shard.host().loop().millis());
     return nested;
   }
 
@@ -144,7 +144,7 @@ public final class CallAttempt implements Runnable, UpdateOrigin {
   /** Whom the call is held against, if its run has to be stopped. */
   public String caller() {
     // A client's own word on that counts for nothing.
-    if (from instanceof AuthorizedConnection client) {
+    if (from instanceof CallerPeer client) {
       return client.callerOf(call);
     }
     return call.caller().isEmpty() ? CallerNames.UNNAMED : call.caller();
@@ -158,7 +158,7 @@ public final class CallAttempt implements Runnable, UpdateOrigin {
 
   @Override
   public @Nullable Answer objectionToEffects() {
-    return Objects.requireNonNull(shard).site().quarantine().objectionToEffects(this);
+    return Objects.requireNonNull(shard).host().bans().objectionToEffects(this);
   }
 
   /** Whether it is an update whose letters, if it has any, will be sent when it is ordered. */
@@ -293,7 +293,7 @@ public final class CallAttempt implements Runnable, UpdateOrigin {
         && shard != null
         && !(answer instanceof Answer.Refused || answer instanceof Answer.InDoubt)
         && (CallMessage.isOfActor(call.ticket()) || method.type().instances() == Instances.MULTI)) {
-      shard.site().standby().gate().send(answerTo, reply);
+      shard.host().standby().gate().send(answerTo, reply);
     } else {
       answerTo.send(reply);
     }
@@ -388,7 +388,7 @@ public final class CallAttempt implements Runnable, UpdateOrigin {
             waits ? owner.witnesses().postmark() : owner.exit().stampAtOnce(),
             hint);
     if (waits) {
-      owner.site().standby().gate().send(from, redirect);
+      owner.host().standby().gate().send(from, redirect);
     } else {
       from.send(redirect);
     }

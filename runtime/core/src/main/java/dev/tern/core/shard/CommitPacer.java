@@ -50,7 +50,7 @@ final class CommitPacer {
    */
   private static final int AWAKE_ONE_IN = 8;
 
-  private final HostContext site;
+  private final HostContext host;
   private final long intervalNanos;
   private final long longIntervalNanos;
   private double lateShare;
@@ -73,8 +73,8 @@ final class CommitPacer {
   private boolean slow;
   private boolean distant;
 
-  CommitPacer(HostContext site, long intervalNanos, long longIntervalNanos) {
-    this.site = site;
+  CommitPacer(HostContext host, long intervalNanos, long longIntervalNanos) {
+    this.host = host;
     this.intervalNanos = intervalNanos;
     this.longIntervalNanos = longIntervalNanos;
     this.dozedForNanos = longAgoNanos();
@@ -82,7 +82,7 @@ final class CommitPacer {
 
   /** A time so long ago that a request which follows one made then does not wait. */
   long longAgoNanos() {
-    return site.loop().nanos() - 2 * longIntervalNanos;
+    return host.loop().nanos() - 2 * longIntervalNanos;
   }
 
   /** Whether a commit is likely to be confirmed before the next beat. */
@@ -92,14 +92,14 @@ final class CommitPacer {
 
   /** Whether a time is past, or so near that only the jitter of timers sets it apart from now. */
   boolean isThisBeat(long atNanos) {
-    return atNanos - site.loop().nanos() <= intervalNanos / 8;
+    return atNanos - host.loop().nanos() <= intervalNanos / 8;
   }
 
   /** Notes what a request carried, and whether the lane had nothing else when it was answered. */
   void answered(int shards, int outputs, boolean laneIdle) {
     boolean lone = laneIdle && shards == 1 && outputs <= OUTPUTS_OF_ONE_CALL;
     points = Math.clamp(points + (lone ? 1 : -OVERLAP_POINTS), 0, MOST_POINTS);
-    site.loop().releaseAnswers();
+    host.loop().releaseAnswers();
   }
 
   /**
@@ -108,7 +108,7 @@ final class CommitPacer {
    * of a group stay on one beat.
    */
   void committed(long tookNanos) {
-    committedAtNanos = site.loop().nanos();
+    committedAtNanos = host.loop().nanos();
     meanCommitNanos += (Math.min(tookNanos, 4 * intervalNanos) - meanCommitNanos) / 64;
     slow = meanCommitNanos > (slow ? intervalNanos * 5 / 4 : intervalNanos * 3 / 2);
     lateShare = Math.min(lateShare + (madeLate(tookNanos) - lateShare) / 384, 2 * MOST_LATE_SHARE);
@@ -123,7 +123,7 @@ final class CommitPacer {
    */
   private double madeLate(long tookNanos) {
     double spareNanos =
-        longIntervalNanos * (LONG_BEATS_A_CALL - site.loop().busyShare()) - tookNanos;
+        longIntervalNanos * (LONG_BEATS_A_CALL - host.loop().busyShare()) - tookNanos;
     return Math.clamp(spareNanos / Math.max(1, intervalNanos), 0, 1)
         - Math.clamp(spareNanos / Math.max(1, longIntervalNanos), 0, 1);
   }
@@ -149,11 +149,11 @@ final class CommitPacer {
    */
   void sealed(long sealedNanos, int shards) {
     lastSealNanos = sealedNanos;
-    site.reads().lead().sealed(shards);
-    boolean dozes = shards >= LEAST_SHARDS_TO_DOZE && site.leaseMs() == 0;
+    host.reads().lead().sealed(shards);
+    boolean dozes = shards >= LEAST_SHARDS_TO_DOZE && host.leaseMs() == 0;
     dozesOnceGathered = dozes && staysAwakeAfter(sealedNanos);
     if (dozesOnceGathered) {
-      site.loop().doze(Math.min(meanCommitNanos, beatNanos() / 2), 0);
+      host.loop().doze(Math.min(meanCommitNanos, beatNanos() / 2), 0);
     } else if (dozes) {
       dozeUntilBeat();
     }
@@ -161,11 +161,11 @@ final class CommitPacer {
 
   /** Answers that need no commit wait for one only while all calls have time to spare. */
   private void dozeUntilBeat() {
-    long nowNanos = site.loop().nanos();
+    long nowNanos = host.loop().nanos();
     long waitNanos = waitNanos(lastSealNanos, false, 0);
-    long leadNanos = intervalNanos / 32 + Math.min(site.reads().lead().nanos(), beatNanos() / 3);
+    long leadNanos = intervalNanos / 32 + Math.min(host.reads().lead().nanos(), beatNanos() / 3);
     long holdNanos = unhurried() ? leadNanos + longIntervalNanos * 3 / 4 : 0;
-    if (site.loop().doze(waitNanos - leadNanos, holdNanos)) {
+    if (host.loop().doze(waitNanos - leadNanos, holdNanos)) {
       dozedForNanos = nowNanos + waitNanos;
     }
   }
@@ -175,7 +175,7 @@ final class CommitPacer {
     // Few calls come during a very quick commit, however they are sent.
     double leastShare = Math.min(LEAST_EARLY_SHARE, meanCommitNanos / 4.0 / longIntervalNanos);
     // Only commits are measured, so what they showed says nothing of later callers who only read.
-    boolean writing = site.loop().nanos() - committedAtNanos < 4 * longIntervalNanos;
+    boolean writing = host.loop().nanos() - committedAtNanos < 4 * longIntervalNanos;
     return writing && !distant && !slow && !erratic && meanEarlyOutputs > leastShare * meanOutputs;
   }
 
@@ -198,7 +198,7 @@ final class CommitPacer {
 
   /** How long the next fence check waits. One that has missed its beat behind the last does not. */
   long checkWaitNanos(long lastNanos) {
-    boolean overdue = distant && site.loop().nanos() - lastNanos > beatNanos() * 9 / 8;
+    boolean overdue = distant && host.loop().nanos() - lastNanos > beatNanos() * 9 / 8;
     return overdue ? 0 : waitNanos(lastNanos, false, 0);
   }
 
@@ -214,7 +214,7 @@ final class CommitPacer {
     if (points >= QUIET_POINTS && !inFlight) {
       return 0;
     }
-    long sinceNanos = site.loop().nanos() - lastNanos;
+    long sinceNanos = host.loop().nanos() - lastNanos;
     long stretchedNanos = Math.min(typicalNanos / 4, LONGEST_BEAT_NANOS);
     long beatNanos = beatNanos();
     long dozeNanos = dozedForNanos - lastNanos;
@@ -224,7 +224,7 @@ final class CommitPacer {
     }
     // Regions take turns, in case they share a machine or a link.
     long phaseNanos =
-        site.loop().wallMicros() * 1000 + site.cluster().region() * longIntervalNanos / 5;
+        host.loop().wallMicros() * 1000 + host.cluster().region() * longIntervalNanos / 5;
     long untilNanos = beatNanos - Math.floorMod(phaseNanos, beatNanos);
     return sinceNanos + untilNanos < beatNanos / 4 ? untilNanos + beatNanos : untilNanos;
   }

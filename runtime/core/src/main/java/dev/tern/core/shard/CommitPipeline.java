@@ -33,7 +33,7 @@ public final class CommitPipeline {
   private static final int FIRST_RESEND_MS = 10;
   private static final int LONGEST_RESEND_MS = 100;
 
-  private final HostContext site;
+  private final HostContext host;
   private final int group;
   private final CommitPacer cadence;
   private final ReadGate reads;
@@ -64,18 +64,18 @@ public final class CommitPipeline {
 
   private int resendMs = FIRST_RESEND_MS;
 
-  public CommitPipeline(HostContext site, int group, long intervalNanos, long longIntervalNanos) {
-    this.site = site;
+  public CommitPipeline(HostContext host, int group, long intervalNanos, long longIntervalNanos) {
+    this.host = host;
     this.group = group;
-    this.cadence = new CommitPacer(site, intervalNanos, longIntervalNanos);
-    this.reads = new ReadGate(site, group, cadence, this::idle, this::sealDue);
+    this.cadence = new CommitPacer(host, intervalNanos, longIntervalNanos);
+    this.reads = new ReadGate(host, group, cadence, this::idle, this::sealDue);
     this.lastSealNanos = cadence.longAgoNanos();
   }
 
   /** Whether the store has left a request unconfirmed for longer than any caller waits. */
   public boolean stalled() {
     Flight oldest = flights.peek();
-    return (oldest != null && site.loop().nanos() - oldest.sealedNanos > STALLED_AFTER_NANOS)
+    return (oldest != null && host.loop().nanos() - oldest.sealedNanos > STALLED_AFTER_NANOS)
         || reads.unansweredNanos() > STALLED_AFTER_NANOS;
   }
 
@@ -83,7 +83,7 @@ public final class CommitPipeline {
   public boolean slow() {
     Flight oldest = flights.peek();
     return typicalNanos > SLOW_NANOS
-        || (oldest != null && site.loop().nanos() - oldest.sealedNanos > 10 * SLOW_NANOS);
+        || (oldest != null && host.loop().nanos() - oldest.sealedNanos > 10 * SLOW_NANOS);
   }
 
   /** Whether it is {@link #slow}, or a commit that starts now must wait for one that is overdue. */
@@ -99,14 +99,14 @@ public final class CommitPipeline {
   /** How long the oldest commit in flight has taken so far. */
   public long unansweredMs() {
     Flight oldest = flights.peek();
-    return oldest == null ? 0 : (site.loop().nanos() - oldest.sealedNanos) / 1_000_000;
+    return oldest == null ? 0 : (host.loop().nanos() - oldest.sealedNanos) / 1_000_000;
   }
 
   /** Says that a {@link WitnessWait} may be over. */
   public void witnessed() {
     if (!advanceScheduled) {
       advanceScheduled = true;
-      site.loop()
+      host.loop()
           .execute(
               () -> {
                 advanceScheduled = false;
@@ -122,7 +122,7 @@ public final class CommitPipeline {
   public void endAfterFenceCheck(Shard shard, Runnable ifCurrent) {
     Output check = new Output();
     Commit.addBatch(check, shard.number(), shard.epoch(), 0, new Output());
-    site.store()
+    host.store()
         .check(
             group,
             new Commit(check.toBytes()),
@@ -158,7 +158,7 @@ public final class CommitPipeline {
 
   void grew(int bytes) {
     openBytes += bytes;
-    site.unconfirmed().take(bytes);
+    host.unconfirmed().take(bytes);
     scheduleSeal();
   }
 
@@ -194,13 +194,13 @@ public final class CommitPipeline {
     boolean blocked = flights.size() >= MAX_IN_FLIGHT || draining;
     if (sealScheduled
         || touched.isEmpty()
-        || (blocked && openBytes < site.thresholds().commitBytes())) {
+        || (blocked && openBytes < host.thresholds().commitBytes())) {
       return;
     }
     sealScheduled = true;
     long waitNanos = cadence.waitNanos(lastSealNanos, !flights.isEmpty(), typicalNanos);
-    sealAtNanos = site.loop().nanos() + waitNanos;
-    site.loop().schedule(waitNanos, this::seal);
+    sealAtNanos = host.loop().nanos() + waitNanos;
+    host.loop().schedule(waitNanos, this::seal);
   }
 
   private boolean sealDue() {
@@ -223,7 +223,7 @@ public final class CommitPipeline {
     giveBack(openBytes, shards);
     openBytes = 0;
     sealed++;
-    lastSealNanos = site.loop().nanos();
+    lastSealNanos = host.loop().nanos();
     sealScheduled = false;
     cadence.sealed(lastSealNanos, shards.size());
 
@@ -234,7 +234,7 @@ public final class CommitPipeline {
     for (int i = 0; i < shards.size(); i++) {
       writes |= shards.get(i).sealBatch(packed);
       boolean last = i == shards.size() - 1;
-      if (last || packed.size() > site.thresholds().commitBytes()) {
+      if (last || packed.size() > host.thresholds().commitBytes()) {
         Flight flight =
             new Flight(
                 new Commit(packed.toBytes(), cadence.unhurried()),
@@ -242,7 +242,7 @@ public final class CommitPipeline {
                 shards.subList(first, i + 1),
                 last ? outputs : new OutputGate());
         flights.add(flight);
-        site.unconfirmed().take(packed.size());
+        host.unconfirmed().take(packed.size());
         send(flight);
         first = i + 1;
         writes = false;
@@ -255,20 +255,20 @@ public final class CommitPipeline {
     flight.failed = false;
     flight.sentFirst = flight == flights.peek();
     if (flight.writes) {
-      site.stats().add(HostStats.Event.COMMIT);
-      site.stats().add(HostStats.Event.COMMIT_BYTES, flight.commit.bytes().length);
-      site.store()
+      host.stats().add(HostStats.Event.COMMIT);
+      host.stats().add(HostStats.Event.COMMIT_BYTES, flight.commit.bytes().length);
+      host.store()
           .commit(
               group,
               flight.commit,
-              result -> answered(flight, site.standby().lease().admit(result)));
+              result -> answered(flight, host.standby().lease().admit(result)));
     } else {
-      site.stats().add(HostStats.Event.FENCE_CHECK);
-      site.store()
+      host.stats().add(HostStats.Event.FENCE_CHECK);
+      host.store()
           .check(
               group,
               flight.commit,
-              result -> answered(flight, site.standby().lease().admit(result)));
+              result -> answered(flight, host.standby().lease().admit(result)));
     }
   }
 
@@ -285,7 +285,7 @@ public final class CommitPipeline {
       case Result.Failed<int[]> refusal when refusal.forGood() -> abandon(flight, refusal.reason());
       case Result.Failed<int[]> failure -> {
         if (failure.reason().equals(Store.TOO_EARLY) && flight.followsOnlyConfirmed()) {
-          site.cluster()
+          host.cluster()
               .storeTrust()
               .wentBack("a host saw store group " + group + " confirm a commit");
         }
@@ -293,7 +293,7 @@ public final class CommitPipeline {
         draining = true;
         if (!resendScheduled) {
           resendScheduled = true;
-          site.loop().scheduleMs(resendMs, this::resend);
+          host.loop().scheduleMs(resendMs, this::resend);
           resendMs = Math.min(2 * resendMs, LONGEST_RESEND_MS);
         }
       }
@@ -324,7 +324,7 @@ public final class CommitPipeline {
     boolean sentOne = false;
     for (Flight flight : flights) {
       if (flight.failed && (recovered || !sentOne)) {
-        site.stats().add(HostStats.Event.COMMIT_RESENT);
+        host.stats().add(HostStats.Event.COMMIT_RESENT);
         flight.resent = true;
         send(flight);
         sentOne = true;
@@ -333,25 +333,25 @@ public final class CommitPipeline {
       }
     }
     if (resendScheduled) {
-      site.loop().scheduleMs(resendMs / 2, this::resend);
+      host.loop().scheduleMs(resendMs / 2, this::resend);
     }
     scheduleSeal();
   }
 
   private void confirm(Flight flight) {
     giveBack(flight.commit.bytes().length, flight.shards);
-    long tookNanos = site.loop().nanos() - flight.sealedNanos;
+    long tookNanos = host.loop().nanos() - flight.sealedNanos;
     if (flight.writes) {
       lastTookNanos = tookNanos;
-      site.stats().commits().record(tookNanos / 1000, 1);
+      host.stats().commits().record(tookNanos / 1000, 1);
     }
     if (flight.writes && !flight.resent) {
-      site.stats().add(HostStats.Event.COMMIT_MICROS, tookNanos / 1000);
+      host.stats().add(HostStats.Event.COMMIT_MICROS, tookNanos / 1000);
       cadence.committed(tookNanos);
       if (cadence.staysAwakeAfter(flight.sealedNanos)) {
         int carried = flight.gate.size();
         // After the calls that this turn has read.
-        site.loop().schedule(0, () -> cadence.gathered(gate.size(), carried));
+        host.loop().schedule(0, () -> cadence.gathered(gate.size(), carried));
       }
       // Quick to fall and slow to rise, so that one hiccup does not slow the commits after it.
       typicalNanos = Math.min(tookNanos, typicalNanos + typicalNanos / 4 + 100_000);
@@ -377,7 +377,7 @@ public final class CommitPipeline {
   /** A miscount ends the epochs of the shards that were counted, and the lane goes on. */
   private void giveBack(long bytes, List<Shard> counted) {
     try {
-      site.unconfirmed().take(-bytes);
+      host.unconfirmed().take(-bytes);
     } catch (Check.Failed e) {
       counted.forEach(shard -> shard.fail(e));
     }
@@ -409,7 +409,7 @@ public final class CommitPipeline {
       this.sequences = new long[shards.size()];
       Arrays.setAll(sequences, i -> shards.get(i).sealedSequence());
       this.written =
-          site.store().mayFailOverToALateCopy()
+          host.store().mayFailOverToALateCopy()
               ? shards.stream().mapToLong(Shard::writtenSequence).toArray()
               : null;
     }

@@ -10,19 +10,19 @@ public final class EpochLease {
   /** The holder gives up a twentieth of a lease, for clocks that run at different rates. */
   private static final double TRUSTED_SHARE = 0.95;
 
-  private final HostContext site;
+  private final HostContext host;
   private final int shard;
   private final Runnable checkFence;
   private final long leaseNanos;
   private long confirmedNanos;
   private boolean ending;
 
-  EpochLease(HostContext site, int shard, Runnable checkFence) {
+  EpochLease(HostContext host, int shard, Runnable checkFence) {
     this.shard = shard;
-    this.site = site;
+    this.host = host;
     this.checkFence = checkFence;
-    this.leaseNanos = (long) (site.leaseMs() * 1e6 * TRUSTED_SHARE);
-    this.confirmedNanos = site.loop().nanos() - leaseNanos;
+    this.leaseNanos = (long) (host.leaseMs() * 1e6 * TRUSTED_SHARE);
+    this.confirmedNanos = host.loop().nanos() - leaseNanos;
   }
 
   /**
@@ -32,13 +32,13 @@ public final class EpochLease {
    */
   public boolean uncontested() {
     return !ending
-        && !site.cluster().rivalled(shard)
-        && Math.floorDiv(confirmedNanos, 1_000_000) > site.cluster().doubtedAtMs();
+        && !host.cluster().rivalled(shard)
+        && Math.floorDiv(confirmedNanos, 1_000_000) > host.cluster().doubtedAtMs();
   }
 
   /** The lesser test for an answer that passed {@link #uncontested} when it was worked out. */
   public boolean held() {
-    return !ending && !site.cluster().mayBeReplaced();
+    return !ending && !host.cluster().mayBeReplaced();
   }
 
   /**
@@ -50,7 +50,7 @@ public final class EpochLease {
     if (leaseNanos == 0) {
       return false;
     }
-    long ageNanos = site.loop().nanos() - confirmedNanos;
+    long ageNanos = host.loop().nanos() - confirmedNanos;
     if (ageNanos > leaseNanos / 2) {
       checkFence.run();
     }

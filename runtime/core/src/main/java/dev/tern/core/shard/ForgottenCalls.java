@@ -51,7 +51,7 @@ public final class ForgottenCalls {
     DateLeaps leaps = clock().leaps();
     boolean held = !leaps.isEmpty() && leaps.shiftedMs(bornMs) + KEPT_MS - KEY_LASTS_MS <= dateMs();
     if (held) {
-      shard.site().stats().add(HostStats.Event.CALL_OLD_BY_CLOCK);
+      shard.host().stats().add(HostStats.Event.CALL_OLD_BY_CLOCK);
     }
     return held;
   }
@@ -87,7 +87,7 @@ public final class ForgottenCalls {
 
   /** The date of a call that is made now. */
   public long dateMs() {
-    return clock().dateMs(shard.site().loop().millis());
+    return clock().dateMs(shard.host().loop().millis());
   }
 
   /** What goes along with outcomes to another shard, the {@link ExpiredTaskDays} included. */
@@ -148,7 +148,7 @@ public final class ForgottenCalls {
   void announce() {
     long throughMs = shard.meta().forgottenThroughMs();
     if (throughMs != 0) {
-      clock().raiseFloor(throughMs + RETRIED_FOR_MS, shard.site().loop().millis());
+      clock().raiseFloor(throughMs + RETRIED_FOR_MS, shard.host().loop().millis());
     }
   }
 
@@ -159,11 +159,11 @@ public final class ForgottenCalls {
   }
 
   private boolean isOld(long bornMs, long agoMs) {
-    return shiftedMs(bornMs) + KEPT_MS <= clock().ownDateMs(shard.site().loop().millis()) - agoMs;
+    return shiftedMs(bornMs) + KEPT_MS <= clock().ownDateMs(shard.host().loop().millis()) - agoMs;
   }
 
   private CallClock clock() {
-    return shard.site().regionClock().calls();
+    return shard.host().regionClock().calls();
   }
 
   private long shiftedMs(long bornMs) {

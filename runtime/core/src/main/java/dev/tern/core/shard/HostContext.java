@@ -10,13 +10,11 @@ import dev.tern.core.directory.RegionCheck;
 import dev.tern.core.link.RegionLinks;
 import dev.tern.core.mirror.JournalMirror;
 import dev.tern.core.port.Loop;
-import dev.tern.core.quarantine.Quarantine;
 import dev.tern.core.schema.SchemaHistory;
 import dev.tern.core.standby.HostStandby;
 import dev.tern.core.state.ActorFailures;
 import dev.tern.core.state.LiveState;
 import dev.tern.core.store.Store;
-import dev.tern.core.witness.CommitMarkGossip;
 
 /**
  * What all the shards of one host share.
@@ -48,7 +46,7 @@ public record HostContext(
     Cluster cluster,
     HostStandby standby,
     RegionLinks links,
-    CommitMarkGossip marks,
+    MarkExchange marks,
     PendingWork chores,
     PendingReads reads,
     CircuitBreaker ofLookUps,
@@ -61,7 +59,7 @@ public record HostContext(
     WallClocks wallClocks,
     HostStats stats,
     ActorFailures failures,
-    Quarantine quarantine,
+    Bans bans,
     UnjournaledKeys unjournaledKeys,
     JournalMirror mirror,
     IdleActorArena resting,

@@ -66,6 +66,6 @@ public final class LetterHolds {
   }
 
   private long nowMs() {
-    return shard.site().loop().millis();
+    return shard.host().loop().millis();
   }
 }

@@ -1,5 +1,6 @@
 package dev.tern.core.shard;
 
+import dev.tern.core.link.CommitMarkMessage;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 
 /**
@@ -18,7 +19,7 @@ public final class MissedPushes {
 
   MissedPushes(Shard shard) {
     this.shard = shard;
-    this.openedAtMs = shard.site().loop().millis();
+    this.openedAtMs = shard.host().loop().millis();
     this.owed = new OwedPushes(shard);
     this.unsaved = new UnsavedViews(shard, owed);
   }
@@ -33,7 +34,7 @@ public final class MissedPushes {
 
   /** A ticket above all those of earlier epochs, and of before a region's news last resumed. */
   public long lastOutage(int region) {
-    long endedAtMs = shard.site().cluster().newsResumedAtMs(region, shard.number());
+    long endedAtMs = shard.host().cluster().newsResumedAtMs(region, shard.number());
     Outage last = outages.isEmpty() ? null : outages.get(region);
     if (endedAtMs > (last == null ? openedAtMs : last.endedAtMs())) {
       last = new Outage(endedAtMs, shard.nextTicket());
@@ -44,8 +45,8 @@ public final class MissedPushes {
 
   /** A region's first answer that comes after an outage may be from before it, so says nothing. */
   public void firstAnswer(int region, long owedPushes) {
-    boolean late = shard.site().cluster().outageEndedAtMs(region, shard.number()) > openedAtMs;
-    owed.add(late ? OwedPushes.ANY_ACTOR : owedPushes);
+    boolean late = shard.host().cluster().outageEndedAtMs(region, shard.number()) > openedAtMs;
+    owed.add(late ? CommitMarkMessage.ANY_ACTOR : owedPushes);
   }
 
   /** Notes that a push was not taken, because its copy could not be loaded. */

@@ -103,7 +103,7 @@ public final class Outbox {
             if (shard.flags().restore(entry.key()) || shard.meta().storedCopies().restore(entry)) {
               continue;
             }
-            if (shard.witnesses().restore(entry) || shard.lapses().unsaved().restore(entry)) {
+            if (shard.witnesses().restore(entry) || shard.missedPushes().unsaved().restore(entry)) {
               continue;
             }
             if (shard.meta().changeLogs().restore(entry)) {

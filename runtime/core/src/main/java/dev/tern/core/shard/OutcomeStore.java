@@ -104,7 +104,7 @@ public final class OutcomeStore {
       lookup.memory = unconfirmed.get(name);
       lookup.known = lookup.memory != null || surelyUnstored(key, unheardOf);
       if (!lookup.known) {
-        shard.site().stats().add(HostStats.Event.OUTCOME_READ);
+        shard.host().stats().add(HostStats.Event.OUTCOME_READ);
         shard.read(key, lookup::read);
       }
     }
@@ -124,7 +124,7 @@ public final class OutcomeStore {
     }
     boolean absent =
         sweep != null && (unheardOf || sweep.passed(key)) && !sweep.survivors.mayContain(key);
-    shard.site().stats().add(HostStats.Event.OUTCOME_READ_SPARED_BY_SWEEP, absent ? 1 : 0);
+    shard.host().stats().add(HostStats.Event.OUTCOME_READ_SPARED_BY_SWEEP, absent ? 1 : 0);
     return absent;
   }
 
@@ -178,7 +178,7 @@ public final class OutcomeStore {
 
   private void release(byte[] key, @Nullable StoredOutcome it) {
     if (it != null && it.term() != StoredOutcome.Term.USUAL && !shard.batchFull()) {
-      shard.site().stats().add(HostStats.Event.OUTCOME_RELEASED);
+      shard.host().stats().add(HostStats.Event.OUTCOME_RELEASED);
       // Each run of the task dated its attempts anew, and all have left by now.
       long bornMs = Math.max(it.bornMs(), shard.forgotten().dateMs());
       keep(
@@ -229,10 +229,10 @@ public final class OutcomeStore {
   }
 
   private KeyFilter newFilter() {
-    HostContext site = shard.site();
+    HostContext host = shard.host();
     // Fewer on a host of under a megabyte, so that the simulator's filters grow too.
-    int firstKeys = Math.clamp(site.resting().limitBytes() >> 7, 4, 4096);
-    return new KeyFilter(site.keyFilters(), site.stats(), firstKeys);
+    int firstKeys = Math.clamp(host.resting().limitBytes() >> 7, 4, 4096);
+    return new KeyFilter(host.keyFilters(), host.stats(), firstKeys);
   }
 
   /** A key that compares by content. */
@@ -305,7 +305,7 @@ public final class OutcomeStore {
 
     private final OutcomeHolds holds = new OutcomeHolds();
     private final long keysBefore = storedKeys;
-    private final long beganMs = shard.site().loop().millis();
+    private final long beganMs = shard.host().loop().millis();
 
     /** Every stored key below this one is among the survivors. */
     private byte[] next = StoreKeys.memories();
@@ -350,7 +350,7 @@ public final class OutcomeStore {
           delete(entry.key());
         } else if (mayChange
             && memory.abandoned(shard.clockS())
-            && ExpiredTaskDays.mayInclude(entry.key(), shard.site().regionClock().nowMs())) {
+            && ExpiredTaskDays.mayInclude(entry.key(), shard.host().regionClock().nowMs())) {
           shard.meta().forget(ExpiredTaskDays.NONE.withDayOf(entry.key()));
           delete(entry.key());
         } else if (mayChange && memory.uncollected(shard.clockS())) {
@@ -374,7 +374,7 @@ public final class OutcomeStore {
       sweep = null;
       sweeping = !survivors.isEmpty();
       if (sweeping) {
-        scheduleSweep(shard.site().loop().millis() - beganMs);
+        scheduleSweep(shard.host().loop().millis() - beganMs);
       }
     }
 
@@ -385,7 +385,7 @@ public final class OutcomeStore {
       } else {
         // A shard that has grown hot since the sweep began must not outrun it.
         long pauseMs = SWEEP_SPREAD_MS * keysOfPage / Math.max(1, Math.max(keysBefore, storedKeys));
-        shard.site().stats().add(HostStats.Event.SWEEP_PAUSED);
+        shard.host().stats().add(HostStats.Event.SWEEP_PAUSED);
         shard.schedule(Math.min(pauseMs, LONGEST_PAUSE_MS), () -> scan(next));
       }
     }

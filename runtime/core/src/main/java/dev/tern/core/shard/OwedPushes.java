@@ -1,6 +1,7 @@
 package dev.tern.core.shard;
 
 import dev.tern.core.ActorId;
+import dev.tern.core.link.CommitMarkMessage;
 import java.util.Collection;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -14,8 +15,6 @@ import org.jspecify.annotations.Nullable;
  * <p>A set of actors is a word of bits, and may seem to have more than were put in it.
  */
 public final class OwedPushes {
-  public static final long ANY_ACTOR = -1;
-
   private final Shard shard;
   private @Nullable IntFunction<Collection<ActorId>> owedTo;
   private long owed;
@@ -28,12 +27,12 @@ public final class OwedPushes {
   /** Call this once the sequencers in the outbox are active, with what each region may be owed. */
   public void open(IntFunction<Collection<ActorId>> owedToRegion) {
     owedTo = owedToRegion;
-    add(owedFromHere(shard.site().cluster().region()));
+    add(owedFromHere(shard.host().cluster().region()));
   }
 
   /** The actors of which this shard may owe a region's copy a push. */
   public long owedFromHere(int region) {
-    return owedTo == null ? ANY_ACTOR : setOf(owedTo.apply(region));
+    return owedTo == null ? CommitMarkMessage.ANY_ACTOR : setOf(owedTo.apply(region));
   }
 
   /** Takes a region's {@link #owedFromHere}, from its first answer to this epoch. */
@@ -49,7 +48,7 @@ public final class OwedPushes {
   /** Those whose copies some region may have owed a push. */
   long actors() {
     allHeard = allHeard || shard.witnesses().allAnswered();
-    return allHeard ? owed : ANY_ACTOR;
+    return allHeard ? owed : CommitMarkMessage.ANY_ACTOR;
   }
 
   static long setOf(Collection<ActorId> actors) {

@@ -27,7 +27,7 @@ final class ReadGate {
   /** A check that the store has passed, and what follows once its witnesses have. */
   private record Unwitnessed(WitnessWait witnesses, Runnable then) {}
 
-  private final HostContext site;
+  private final HostContext host;
   private final int group;
   private final CommitPacer cadence;
   private final BooleanSupplier laneIdle;
@@ -47,13 +47,13 @@ final class ReadGate {
   private Loop.@Nullable Timer timer;
 
   ReadGate(
-      HostContext site,
+      HostContext host,
       int group,
       CommitPacer cadence,
       BooleanSupplier laneIdle,
       BooleanSupplier sealDue) {
     this.sealDue = sealDue;
-    this.site = site;
+    this.host = host;
     this.group = group;
     this.cadence = cadence;
     this.laneIdle = laneIdle;
@@ -79,7 +79,7 @@ final class ReadGate {
 
   /** For how long the check in flight has gone unanswered, or 0. */
   long unansweredNanos() {
-    return inFlight == null ? 0 : site.loop().nanos() - lastSentNanos;
+    return inFlight == null ? 0 : host.loop().nanos() - lastSentNanos;
   }
 
   /**
@@ -127,7 +127,7 @@ final class ReadGate {
 
   private void schedule() {
     if (timer == null && due()) {
-      timer = site.loop().schedule(cadence.checkWaitNanos(lastSentNanos), this::beat);
+      timer = host.loop().schedule(cadence.checkWaitNanos(lastSentNanos), this::beat);
     }
   }
 
@@ -142,7 +142,7 @@ final class ReadGate {
     shards = new ArrayList<>();
     gate = new OutputGate();
     sent++;
-    lastSentNanos = site.loop().nanos();
+    lastSentNanos = host.loop().nanos();
   }
 
   private void send() {
@@ -161,16 +161,16 @@ final class ReadGate {
     OutputGate held = gate;
     inFlight = held;
     startNext();
-    site.stats().add(HostStats.Event.READ_CHECK);
-    site.store()
+    host.stats().add(HostStats.Event.READ_CHECK);
+    host.store()
         .check(
             group,
             new Commit(packed.toBytes()),
-            result -> checked(held, checked, site.standby().lease().admit(result)));
+            result -> checked(held, checked, host.standby().lease().admit(result)));
   }
 
   private void checked(OutputGate held, List<Shard> checked, Result<int[]> result) {
-    if (site.store().mayFailOverToALateCopy() && result instanceof Result.Ok<int[]>(int[] stale)) {
+    if (host.store().mayFailOverToALateCopy() && result instanceof Result.Ok<int[]>(int[] stale)) {
       WitnessWait witnesses = new WitnessWait(checked, new long[checked.size()], stale);
       unwitnessed = new Unwitnessed(witnesses, () -> answered(held, checked.size(), result));
       witnessed();
@@ -186,7 +186,7 @@ final class ReadGate {
     if (result instanceof Result.Ok<int[]>(int[] stale) && stale.length == 0) {
       held.open();
     } else {
-      site.stats().add(HostStats.Event.READ_CHECK_FAILED);
+      host.stats().add(HostStats.Event.READ_CHECK_FAILED);
       held.moveToOpenCommit();
     }
     schedule();

@@ -57,7 +57,7 @@ public final class ReplayingRunner {
     if (index >= end || live.stop() != null) {
       return index == end && guilt != null ? guilt.verdict() : StopCause.REFUSAL;
     }
-    long nowNanos = shard.site().loop().nanos();
+    long nowNanos = shard.host().loop().nanos();
     if (index == 0) {
       passBeganNanos = nowNanos;
     } else if (guilt == null && nowNanos - passBeganNanos > longestNanos) {
@@ -91,7 +91,7 @@ public final class ReplayingRunner {
     }
     if (!(live.stop() instanceof StopCause stop)) {
       Check.that(!careful, "updates that were saved one by one left a state that cannot be saved");
-      shard.site().stats().add(HostStats.Event.STATE_TOO_LARGE);
+      shard.host().stats().add(HostStats.Event.STATE_TOO_LARGE);
       careful = true;
       return true;
     }
@@ -104,10 +104,10 @@ public final class ReplayingRunner {
     guilt = guilty && stops <= 2 ? stop : null;
     if (guilt != null) {
       end = latest;
-      if (shard.site().quarantine().excuses(stop.error(), callerAt.apply(end))) {
+      if (shard.host().bans().excuses(stop.error(), callerAt.apply(end))) {
         guilt = null;
       }
-    } else if (saving && shard.site().loop().nanos() - passBeganNanos > LONG_PASS_NANOS) {
+    } else if (saving && shard.host().loop().nanos() - passBeganNanos > LONG_PASS_NANOS) {
       shard.stoppedRuns().noteStoppedSave(id);
       end = 0;
     } else if (first && stop.during() != StopCause.During.DECODING) {

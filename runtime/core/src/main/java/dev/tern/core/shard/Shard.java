@@ -10,7 +10,6 @@ import dev.tern.core.link.ShardMessage;
 import dev.tern.core.port.Result;
 import dev.tern.core.store.Commit;
 import dev.tern.core.store.Store;
-import dev.tern.core.witness.RollbackDetector;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -32,20 +31,20 @@ public final class Shard {
 
   private static final int MAX_BATCH_BYTES = Limits.MESSAGE_BYTES - (6 << 20);
 
-  private final HostContext site;
-  private final CommitPipeline lane;
+  private final HostContext host;
+  private final CommitPipeline pipeline;
   private final int number;
   private final long epoch;
   private final Consumer<Shard> onLost;
-  private final EpochLease tenure;
+  private final EpochLease lease;
   private final ShardClock clock;
   private final ShardMeta meta;
-  private final RollbackDetector witnesses;
-  private final MissedPushes lapses;
+  private final ShardWitnesses witnesses;
+  private final MissedPushes missedPushes;
   private final ShardExit exit;
   private final BudgetShare tracking;
   private final ScheduledTurns scheduled = new ScheduledTurns(this::run);
-  private final OutcomeStore memories = new OutcomeStore(this);
+  private final OutcomeStore outcomes = new OutcomeStore(this);
   private final ForgottenCalls forgotten = new ForgottenCalls(this);
   private final ShardFlags flags = new ShardFlags(this);
   private final StagedValue staged = new StagedValue(this);
@@ -69,24 +68,24 @@ public final class Shard {
    * trusted.
    */
   public Shard(
-      HostContext site,
-      CommitPipeline lane,
+      HostContext host,
+      CommitPipeline pipeline,
       int number,
       Store.Fence fence,
       Consumer<Shard> onLost) {
     Check.that(fence.epoch() != Store.DECLINED, "a shard was opened without an epoch");
-    this.site = site;
-    this.lane = lane;
+    this.host = host;
+    this.pipeline = pipeline;
     this.number = number;
     this.epoch = fence.epoch();
     this.onLost = onLost;
-    this.tenure = new EpochLease(site, number, this::touch);
-    this.clock = new ShardClock(site.loop());
+    this.lease = new EpochLease(host, number, this::touch);
+    this.clock = new ShardClock(host.loop());
     this.meta = new ShardMeta(this, clock);
-    this.witnesses = new RollbackDetector(this, fence.coldStart());
+    this.witnesses = host.marks().witnessesOf(this, fence.coldStart());
     this.exit = new ShardExit(this);
-    this.lapses = new MissedPushes(this);
-    this.tracking = new BudgetShare(site.tracking());
+    this.missedPushes = new MissedPushes(this);
+    this.tracking = new BudgetShare(host.tracking());
   }
 
   /** Reads what the shard stores about itself, and finds whose entries lie in its outbox. */
@@ -99,7 +98,7 @@ public final class Shard {
               () -> {
                 staged.dropLeftovers();
                 forgotten.announce();
-                memories.open(stored.hasMemories());
+                outcomes.open(stored.hasMemories());
                 forgotten.watchLeaps();
                 opened.accept(senders);
               });
@@ -113,7 +112,7 @@ public final class Shard {
 
   /** Says that a query of the actor may now give another result. */
   public void changed(ActorId actor) {
-    if (site.standby().viewsMustSurvive(actor)) {
+    if (host.standby().viewsMustSurvive(actor)) {
       exit.changed(actor);
     }
     if (changeListener != null) {
@@ -121,8 +120,8 @@ public final class Shard {
     }
   }
 
-  public HostContext site() {
-    return site;
+  public HostContext host() {
+    return host;
   }
 
   public int number() {
@@ -142,16 +141,16 @@ public final class Shard {
     return forgotten;
   }
 
-  public OutcomeStore memories() {
-    return memories;
+  public OutcomeStore outcomes() {
+    return outcomes;
   }
 
   public StagedValue staged() {
     return staged;
   }
 
-  public EpochLease tenure() {
-    return tenure;
+  public EpochLease lease() {
+    return lease;
   }
 
   public ShardExit exit() {
@@ -162,7 +161,7 @@ public final class Shard {
     return meta;
   }
 
-  public RollbackDetector witnesses() {
+  public ShardWitnesses witnesses() {
     return witnesses;
   }
 
@@ -189,8 +188,8 @@ public final class Shard {
     return epoch << 36;
   }
 
-  public MissedPushes lapses() {
-    return lapses;
+  public MissedPushes missedPushes() {
+    return missedPushes;
   }
 
   /** The region that inherits this shard, or 0 unless it is sealed. */
@@ -215,23 +214,23 @@ public final class Shard {
     return tap != null;
   }
 
-  public CommitPipeline lane() {
-    return lane;
+  public CommitPipeline pipeline() {
+    return pipeline;
   }
 
   /** Null if the store is keeping up; otherwise the refusal for work that needs it. */
   public Answer.@Nullable Refused storeTrouble() {
-    return lane.stalled() ? StoreRefusals.SILENT : backlog();
+    return pipeline.stalled() ? StoreRefusals.SILENT : backlog();
   }
 
   /** Null unless an actor that is not in memory should stay unloaded for now. */
   public Answer.@Nullable Refused loadTrouble() {
-    return site.reads().swamped() ? StoreRefusals.TOO_MANY_LOADS : storeTrouble();
+    return host.reads().swamped() ? StoreRefusals.TOO_MANY_LOADS : storeTrouble();
   }
 
   /** Null unless so many writes wait for the store that even tentative ones must be refused. */
   public Answer.@Nullable Refused backlog() {
-    return site.unconfirmed().exceeded() || batchFull() ? StoreRefusals.TOO_MANY_WRITES : null;
+    return host.unconfirmed().exceeded() || batchFull() ? StoreRefusals.TOO_MANY_WRITES : null;
   }
 
   /** Whether whatever can wait for the next batch should. */
@@ -266,7 +265,7 @@ public final class Shard {
     Commit.addWrite(writes, Commit.Operation.DELETE, key, key, 0);
     if (lateCommit == null && !touched) {
       lateCommit =
-          site.chores()
+          host.chores()
               .addLater(
                   _ -> {
                     run(this::touch);
@@ -283,12 +282,12 @@ public final class Shard {
     }
     Commit.addWrite(writes, operation, key, value, valueLength);
     touch();
-    lane.grew(key.length + valueLength);
+    pipeline.grew(key.length + valueLength);
   }
 
   /** Names the commit that writes now go into. */
   public long openCommit() {
-    return lane.openCommit();
+    return pipeline.openCommit();
   }
 
   /**
@@ -304,18 +303,18 @@ public final class Shard {
    * some time after now. If the shard is lost first, the output never runs.
    */
   public void afterCommit(Runnable output) {
-    lane.hold(this, output);
+    pipeline.hold(this, output);
     touch();
   }
 
   /** As {@link #afterCommit}, for an output that need not wait for what is still unconfirmed. */
   public void afterCheck(Runnable output) {
-    lane.holdRead(this, output);
+    pipeline.holdRead(this, output);
   }
 
   /** Runs a turn once the outputs that are now held, at either gate, have had their chance. */
   public void afterOutputs(Runnable turn) {
-    afterCommit(lane.awaitsCheck(joinedCheck) ? () -> afterCheck(turn) : turn);
+    afterCommit(pipeline.awaitsCheck(joinedCheck) ? () -> afterCheck(turn) : turn);
   }
 
   /** Returns false if the shard is in that check already. */
@@ -342,11 +341,11 @@ public final class Shard {
 
   /** Returns whether this very shard took a message in this turn. It may rest on the open batch. */
   public boolean offer(ShardMessage.AboutActor message) {
-    return !site.standby().orderMustSurvive(message.actor()) && offerListener.test(message);
+    return !host.standby().orderMustSurvive(message.actor()) && offerListener.test(message);
   }
 
   public boolean reaches(int region) {
-    return witnesses.cleared(region) && site.links().reachable(region, number);
+    return witnesses.cleared(region) && host.links().reachable(region, number);
   }
 
   /** Reads what is confirmed, trying for as long as the shard is held. */
@@ -356,19 +355,19 @@ public final class Shard {
 
   /** The same, for a call that may have to {@linkplain CallAttempt#place wait its turn}. */
   public void read(byte[] key, int place, Consumer<Optional<byte[]>> then) {
-    long slowFromNanos = site.loop().nanos() + SLOW_READ_NANOS;
-    site.reads().began();
+    long slowFromNanos = host.loop().nanos() + SLOW_READ_NANOS;
+    host.reads().began();
     Consumer<Result<Optional<byte[]>>> done =
         result -> {
-          site.stats().add(HostStats.Event.READ_SLOW, site.loop().nanos() > slowFromNanos ? 1 : 0);
-          site.reads().ended(() -> resume(result, then, () -> read(key, then)));
+          host.stats().add(HostStats.Event.READ_SLOW, host.loop().nanos() > slowFromNanos ? 1 : 0);
+          host.reads().ended(() -> resume(result, then, () -> read(key, then)));
         };
-    lane.loads().add(place, answer -> site.store().read(mark(), key, answer), done);
+    pipeline.loads().add(place, answer -> host.store().read(mark(), key, answer), done);
   }
 
   /** Scans what is confirmed in {@code [from, to)}, trying for as long as the shard is held. */
   public void scan(byte[] from, byte[] to, int maxBytes, Consumer<Store.Page> then) {
-    site.store()
+    host.store()
         .scan(
             mark(),
             from,
@@ -383,7 +382,7 @@ public final class Shard {
   public void scanInTurn(byte[] from, byte[] to, int maxBytes, Consumer<Store.Page> then) {
     Consumer<Result<Store.Page>> done =
         result -> resume(result, then, () -> scanInTurn(from, to, maxBytes, then));
-    lane.scans().add(answer -> site.store().scan(mark(), from, to, maxBytes, answer), done);
+    pipeline.scans().add(answer -> host.store().scan(mark(), from, to, maxBytes, answer), done);
   }
 
   public StoppedRuns stoppedRuns() {
@@ -392,7 +391,7 @@ public final class Shard {
 
   /** Runs a turn later, unless the shard is lost by then. */
   public void schedule(long delayMs, Runnable turn) {
-    site.loop().scheduleMs(delayMs, scheduled.add(turn));
+    host.loop().scheduleMs(delayMs, scheduled.add(turn));
   }
 
   /**
@@ -414,7 +413,7 @@ public final class Shard {
   public void fail(Throwable cause) {
     LOG.error(
         "shard {} failed in epoch {}, and will be reloaded from the store", number, epoch, cause);
-    site.stats().add(HostStats.Event.SHARD_CRASHED);
+    host.stats().add(HostStats.Event.SHARD_CRASHED);
     lose();
   }
 
@@ -425,7 +424,7 @@ public final class Shard {
     forgotten.close();
     try {
       tracking.end();
-      memories.discard();
+      outcomes.discard();
     } catch (Check.Failed e) {
       fail(e);
     }
@@ -446,7 +445,7 @@ public final class Shard {
       }
       witnesses.finishBatch(writes.size() > 0, sealedSequence + 1);
       // It may be lost without harm, so it needs no mark.
-      lapses.unsaved().finishBatch();
+      missedPushes.unsaved().finishBatch();
     } catch (RuntimeException | Error e) {
       // Otherwise the commit would never be sealed, for any shard of the lane.
       fail(e);
@@ -489,14 +488,14 @@ public final class Shard {
     Check.that(
         confirmedSequence <= sequence && sequence <= sealedSequence,
         "a batch was confirmed out of order, or before it was sealed");
-    tenure.confirmed(sealedNanos);
+    lease.confirmed(sealedNanos);
     confirmedSequence = sequence;
     witnesses.confirmed(sequence);
   }
 
   public void fencedOut() {
     if (!closed) {
-      site.stats().add(HostStats.Event.SHARD_FENCED_OUT);
+      host.stats().add(HostStats.Event.SHARD_FENCED_OUT);
       lose();
     }
   }
@@ -514,7 +513,7 @@ public final class Shard {
         lateCommit.cancel();
         lateCommit = null;
       }
-      lane.touch(this);
+      pipeline.touch(this);
     }
   }
 

@@ -7,13 +7,13 @@ import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
 import dev.tern.core.directory.Location;
 import dev.tern.core.directory.Standby;
+import dev.tern.core.link.CommitMark;
+import dev.tern.core.link.CommitStamp;
 import dev.tern.core.link.ShardEnvelope;
 import dev.tern.core.link.ShardMessage;
 import dev.tern.core.standby.HostStandby;
 import dev.tern.core.standby.StandbyGate;
 import dev.tern.core.store.LogVector;
-import dev.tern.core.witness.CommitMark;
-import dev.tern.core.witness.CommitStamp;
 import java.util.Arrays;
 import java.util.function.IntConsumer;
 
@@ -40,7 +40,7 @@ public final class ShardExit {
 
   ShardExit(Shard shard) {
     this.shard = shard;
-    this.standby = shard.site().standby();
+    this.standby = shard.host().standby();
     this.gate = standby.gate();
     this.fenced = gate.seen();
     this.safeStamp = new CommitStamp(shard.epoch(), CommitMark.NONE);
@@ -87,7 +87,7 @@ public final class ShardExit {
    * commits, so a wait for the standby counts half.
    */
   public long lagMs() {
-    return Math.max(shard.lane().lagMs(), gate.waitedMs() / 2);
+    return Math.max(shard.pipeline().lagMs(), gate.waitedMs() / 2);
   }
 
   /** Starts a message's wait at the gate, and returns the way to send it to a region later. */
@@ -152,7 +152,7 @@ public final class ShardExit {
     }
     return (restsOnNothing && mayLeaveAtOnce())
         ? sendAtOnce(region, stampAtOnce(), message)
-        : shard.site().links().send(region, shard.number(), shard.witnesses().postmark(), message);
+        : shard.host().links().send(region, shard.number(), shard.witnesses().postmark(), message);
   }
 
   /** Whether a message that rests on no commit is to leave without naming this epoch. */
@@ -161,7 +161,7 @@ public final class ShardExit {
   }
 
   private boolean sendAtOnce(int region, CommitStamp stamp, ShardMessage message) {
-    return shard.site().links().sendAtOnce(region, shard.number(), stamp, message);
+    return shard.host().links().sendAtOnce(region, shard.number(), stamp, message);
   }
 
   private boolean tellsOrder(ShardMessage message) {

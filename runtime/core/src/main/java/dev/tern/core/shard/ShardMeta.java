@@ -444,13 +444,13 @@ public final class ShardMeta {
   }
 
   private long outageCountsUntilS() {
-    Cluster cluster = shard.site().cluster();
+    Cluster cluster = shard.host().cluster();
     long untilS = stored.outageCountsUntilS();
     for (Topology.Region region : cluster.topology().regions()) {
       if (!region.standing().gone() && region.id() != cluster.region()) {
         long endedAtMs = cluster.outageEndedAtMs(region.id(), shard.number());
         long agoS =
-            shard.reaches(region.id()) ? (shard.site().loop().millis() - endedAtMs) / 1000 : 0;
+            shard.reaches(region.id()) ? (shard.host().loop().millis() - endedAtMs) / 1000 : 0;
         untilS = Math.max(untilS, clock.nowS() - agoS + AFTER_OUTAGE_S);
       }
     }
@@ -479,7 +479,7 @@ public final class ShardMeta {
     clock.startAt(found.clockS(), found.receiptCapS());
     lossWindow = found.lossWindow().after(shard.acceptedLosses(), clock.nowS());
     if (!lossWindow.equals(found.lossWindow())) {
-      forgottenDays = forgottenDays.withLossAt(shard.site().loop().wallMs());
+      forgottenDays = forgottenDays.withLossAt(shard.host().loop().wallMs());
     }
     found.backups().forEach(letterHolds::lease);
   }

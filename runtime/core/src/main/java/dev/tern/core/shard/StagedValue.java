@@ -29,11 +29,11 @@ public final class StagedValue {
 
   /** Whether a state of this size should be written ahead, and can be now. */
   public boolean suits(int bytes) {
-    return bytes > 2L * shard.site().thresholds().stagedPieceBytes()
+    return bytes > 2L * shard.host().thresholds().stagedPieceBytes()
         && !inUse
         && !shard.tapped()
-        && !shard.lane().slow()
-        && shard.site().store().takesStagedValues();
+        && !shard.pipeline().slow()
+        && shard.host().store().takesStagedValues();
   }
 
   /**
@@ -55,7 +55,7 @@ public final class StagedValue {
   private void writePiece(byte[] state, int from, Runnable save) {
     int pieceBytes =
         Math.max(
-            shard.site().thresholds().stagedPieceBytes(), Math.ceilDiv(state.length, MOST_PIECES));
+            shard.host().thresholds().stagedPieceBytes(), Math.ceilDiv(state.length, MOST_PIECES));
     int to = Math.min(state.length, from + pieceBytes);
     shard.write(
         from == 0 ? Commit.Operation.PUT : Commit.Operation.APPEND,

@@ -45,13 +45,10 @@ public final class StoppedRuns {
    * committed yet.
    */
   public void convicted(StoppedRun conviction) {
-    shard.site().stats().add(HostStats.Event.RUN_CONVICTED);
-    shard.site().quarantine().stopped(conviction.caller(), conviction.actor(), conviction.method());
+    shard.host().stats().add(HostStats.Event.RUN_CONVICTED);
+    shard.host().bans().stopped(conviction.caller(), conviction.actor(), conviction.method());
     if (conviction.kind() == RunStopped.Kind.MEMORY) {
-      shard
-          .site()
-          .quarantine()
-          .filledHeap(conviction.caller(), conviction.actor(), conviction.method());
+      shard.host().bans().filledHeap(conviction.caller(), conviction.actor(), conviction.method());
     }
   }
 
@@ -62,7 +59,7 @@ public final class StoppedRuns {
 
   /** The same for a query or a task. Returns false if the stop is excused, and so no verdict. */
   public boolean convicts(RunStopped stop, CallAttempt attempt) {
-    if (shard.site().quarantine().excuses(stop, attempt.caller())) {
+    if (shard.host().bans().excuses(stop, attempt.caller())) {
       return false;
     }
     CallMessage.Call call = attempt.call();
@@ -82,11 +79,11 @@ public final class StoppedRuns {
         culpritFound || last == null
             ? LEAST_PAUSE_MS
             : Math.min(8 * last.lengthMs(), LONGEST_PAUSE_MS);
-    Pause next = new Pause(lengthMs, shard.site().loop().millis() + lengthMs, false);
+    Pause next = new Pause(lengthMs, shard.host().loop().millis() + lengthMs, false);
     pauses.put(key, next);
     anyEver = true;
     shard
-        .site()
+        .host()
         .stats()
         .add(copy ? HostStats.Event.STOPPED_AT_COPY : HostStats.Event.STOPPED_AT_OWNER);
     Pause over = new Pause(lengthMs, next.untilMs(), true);
@@ -110,6 +107,6 @@ public final class StoppedRuns {
     Pause pause = !anyEver || pauses.isEmpty() ? null : pauses.get(new Key(actor, copy));
     return pause == null || pause.over()
         ? 0
-        : Math.max(1, pause.untilMs() - shard.site().loop().millis());
+        : Math.max(1, pause.untilMs() - shard.host().loop().millis());
   }
 }

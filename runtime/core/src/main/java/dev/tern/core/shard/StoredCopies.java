@@ -30,7 +30,7 @@ public final class StoredCopies {
 
   StoredCopies(Shard shard) {
     this.shard = shard;
-    this.memory = new BudgetShare(shard.site().keyFilters());
+    this.memory = new BudgetShare(shard.host().keyFilters());
   }
 
   /** Takes up a stored entry, and returns whether it is a page of the list. */

@@ -48,7 +48,7 @@ public interface TaskStorage {
 
   /** Records that stay in this region, for a task that cannot be retried through another. */
   static TaskStorage inRegion(Shard shard, ActorId actor) {
-    return inRegion(shard, actor, shard.site().cluster().region());
+    return inRegion(shard, actor, shard.host().cluster().region());
   }
 
   /** The same, for the records of a region that may have left them to this one. */
@@ -56,12 +56,12 @@ public interface TaskStorage {
     return new TaskStorage() {
       @Override
       public void recall(CallId id, Consumer<@Nullable StoredOutcome> then) {
-        shard.memories().recall(StoreKeys.memory(actor, region, id), then);
+        shard.outcomes().recall(StoreKeys.memory(actor, region, id), then);
       }
 
       @Override
       public OutcomeStore.Lookup lookUp(CallId id) {
-        return shard.memories().lookUp(StoreKeys.memory(actor, region, id));
+        return shard.outcomes().lookUp(StoreKeys.memory(actor, region, id));
       }
 
       @Override
@@ -86,17 +86,17 @@ public interface TaskStorage {
 
       @Override
       public void keep(CallId id, StoredOutcome record) {
-        shard.memories().keep(StoreKeys.memory(actor, region, id), record);
+        shard.outcomes().keep(StoreKeys.memory(actor, region, id), record);
       }
 
       @Override
       public void delete(CallId id) {
-        shard.memories().delete(StoreKeys.memory(actor, region, id));
+        shard.outcomes().delete(StoreKeys.memory(actor, region, id));
       }
 
       @Override
       public long generation() {
-        return shard.site().cluster().region();
+        return shard.host().cluster().region();
       }
 
       @Override

@@ -3,6 +3,7 @@ package dev.tern.core.shard;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
+import dev.tern.core.link.CommitMarkMessage;
 import dev.tern.core.store.Store;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -37,7 +38,7 @@ public final class UnsavedViews {
   UnsavedViews(Shard shard, OwedPushes owed) {
     this.shard = shard;
     this.owed = owed;
-    this.inherited = shard.epoch() == 1 ? 0 : OwedPushes.ANY_ACTOR;
+    this.inherited = shard.epoch() == 1 ? 0 : CommitMarkMessage.ANY_ACTOR;
   }
 
   public boolean mayInclude(ActorId actor) {

@@ -1,6 +1,6 @@
 package dev.tern.core.shard;
 
-import dev.tern.core.witness.CommitMark;
+import dev.tern.core.link.CommitMark;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;

@@ -11,7 +11,7 @@ import dev.tern.api.spi.codec.Shape;
 import dev.tern.api.spi.codec.Shape.Primitive;
 import dev.tern.api.spi.codec.Sizes;
 import dev.tern.api.spi.codec.Structs;
-import dev.tern.core.Catalog;
+import dev.tern.core.schema.Catalog;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
 import java.util.Map;

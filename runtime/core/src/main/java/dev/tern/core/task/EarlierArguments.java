@@ -10,7 +10,7 @@ import dev.tern.api.spi.codec.Field;
 import dev.tern.api.spi.codec.Shape;
 import dev.tern.api.spi.codec.Shape.Primitive;
 import dev.tern.api.spi.codec.Sizes;
-import dev.tern.core.Catalog;
+import dev.tern.core.schema.Catalog;
 import java.util.LinkedHashMap;
 import java.util.Map;
 

@@ -4,7 +4,7 @@ import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.codec.Shape;
 import dev.tern.api.spi.codec.Shape.Primitive;
 import dev.tern.api.spi.codec.Widening;
-import dev.tern.core.Catalog;
+import dev.tern.core.schema.Catalog;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;

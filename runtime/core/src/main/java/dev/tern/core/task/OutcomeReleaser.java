@@ -54,11 +54,11 @@ final class OutcomeReleaser {
       boolean atCopy = call.kind == TaskCall.Kind.REGIONAL_UPDATE;
       int region =
           atCopy
-              ? shard.site().cluster().topology().successor(exposures.regionOf(call))
-              : shard.site().cluster().region();
+              ? shard.host().cluster().topology().successor(exposures.regionOf(call))
+              : shard.host().cluster().region();
       for (CallId id : it.ids()) {
         Release release = new Release(it.actor(), id, atCopy, HOPS);
-        shard.site().links().sendToOwner(region, it.actor().shard(), release);
+        shard.host().links().sendToOwner(region, it.actor().shard(), release);
       }
     }
   }

@@ -31,7 +31,7 @@ final class PacedAnswers {
   }
 
   private void giveFirst() {
-    shard.site().slowCalls().pace(task, mayRun -> shard.run(() -> turnCame(mayRun)));
+    shard.host().slowCalls().pace(task, mayRun -> shard.run(() -> turnCame(mayRun)));
   }
 
   private void turnCame(boolean mayRun) {

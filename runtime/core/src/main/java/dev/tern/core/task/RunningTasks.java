@@ -2,9 +2,9 @@ package dev.tern.core.task;
 
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
-import dev.tern.core.Catalog;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.caller.Caller;
+import dev.tern.core.schema.Catalog;
 import dev.tern.core.shard.CallAttempt;
 import dev.tern.core.shard.HostStats;
 import dev.tern.core.shard.Shard;
@@ -123,7 +123,7 @@ final class RunningTasks {
       storage.release();
       return;
     }
-    shard.site().stats().add(HostStats.Event.TASK_RUN_BY_SHARD);
+    shard.host().stats().add(HostStats.Event.TASK_RUN_BY_SHARD);
     add(name, unheard, TaskLog.ofMarked(shard, storage, marks, name, unheard)).start(false);
   }
 

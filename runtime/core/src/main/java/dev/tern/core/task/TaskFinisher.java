@@ -3,9 +3,9 @@ package dev.tern.core.task;
 import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.Answer;
 import dev.tern.core.ActorId;
-import dev.tern.core.Catalog;
 import dev.tern.core.caller.Caller;
 import dev.tern.core.ownership.ResidentTasks;
+import dev.tern.core.schema.Catalog;
 import dev.tern.core.shard.CallAttempt;
 import dev.tern.core.shard.HostStats;
 import dev.tern.core.shard.Shard;
@@ -70,7 +70,7 @@ public final class TaskFinisher implements ResidentTasks {
       return;
     }
     ActorId actor = attempt.call().actor();
-    int region = shard.site().cluster().region();
+    int region = shard.host().cluster().region();
     if (shard.exit().admits(attempt)) {
       running.call(attempt, region, actorDeleted, () -> TaskStorage.inRegion(shard, actor));
     }
@@ -168,7 +168,7 @@ public final class TaskFinisher implements ResidentTasks {
 
   /** Tasks that one fault has stopped come back at different times. */
   private long spread(long pauseMs) {
-    return shard.site().loop().random().nextLong(pauseMs / 2, pauseMs);
+    return shard.host().loop().random().nextLong(pauseMs / 2, pauseMs);
   }
 
   private void schedule(MarkedTask task, long delayMs) {
@@ -203,7 +203,7 @@ public final class TaskFinisher implements ResidentTasks {
   private boolean shardIsFit() {
     return shard.loadTrouble() == null
         && shard.witnesses().trusted()
-        && !shard.site().cluster().storeTrust().stopped();
+        && !shard.host().cluster().storeTrust().stopped();
   }
 
   private void findStorage(MarkedTask task) {
@@ -243,6 +243,6 @@ public final class TaskFinisher implements ResidentTasks {
   }
 
   private void count(HostStats.Event event) {
-    shard.site().stats().add(event);
+    shard.host().stats().add(event);
   }
 }

@@ -103,12 +103,12 @@ final class TaskLog {
     this.outcomePlace = new TaskOutcomeLocation(storage, call, recordId(call.id(), 0, OUTCOME));
     this.beganInEra = era();
     this.runDateMs = shard.forgotten().dateMs();
-    HostContext site = shard.site();
+    HostContext host = shard.host();
     this.origin =
         new Origin(
-            site.loop().random().nextLong(),
-            site.regionClock().nowMs(),
-            Caller.birthRegion(site.cluster().region(), site.cluster().topology()));
+            host.loop().random().nextLong(),
+            host.regionClock().nowMs(),
+            Caller.birthRegion(host.cluster().region(), host.cluster().topology()));
   }
 
   /** For a run that the shard starts by itself, which never begins a task anew. */
@@ -164,7 +164,7 @@ final class TaskLog {
 
   /** The answer for a task that rests on something which a restore may have undone. */
   Answer outdated() {
-    shard.site().stats().add(HostStats.Event.OUTCOME_OUTDATED);
+    shard.host().stats().add(HostStats.Event.OUTCOME_OUTDATED);
     return UnfinishedTaskAnswers.OUTDATED;
   }
 
@@ -175,7 +175,7 @@ final class TaskLog {
 
   /** The exposure of an update that leaves now. */
   InDoubtUpdate now() {
-    return new InDoubtUpdate(shard.site().cluster().region(), storage.generation(), shard.clockS());
+    return new InDoubtUpdate(shard.host().cluster().region(), storage.generation(), shard.clockS());
   }
 
   /** Adds a step to the open batch, or returns false if that cannot be done here and now. */
@@ -185,7 +185,7 @@ final class TaskLog {
     if (index == 0) {
       out.writeLong(origin.seed()).writeLong(origin.wallMs()).writeVarLong(origin.birthRegion());
     }
-    step.write(out, shard.site().wallClocks().now());
+    step.write(out, shard.host().wallClocks().now());
     if (step.digest() instanceof CallsDigest digest) {
       digest.write(out.writeByte(vintage.ordinal() | HAS_DIGEST));
     } else {
@@ -380,7 +380,7 @@ final class TaskLog {
               return;
             }
             TaskStep step =
-                TaskStep.read(in, shard.clockS(), ageS, shard.site().wallClocks().now());
+                TaskStep.read(in, shard.clockS(), ageS, shard.host().wallClocks().now());
             int marked = in.remaining() > 0 ? in.readByte() : Vintage.NO_HOLDS.ordinal();
             vintage = Vintage.ALL[marked & ~HAS_DIGEST];
             if ((marked & HAS_DIGEST) != 0) {
@@ -424,14 +424,14 @@ final class TaskLog {
    */
   private @Nullable Answer doubtOfFirstRun() {
     if (shard.forgotten().mayInclude(call.bornMs())) {
-      shard.site().stats().add(HostStats.Event.CALL_TOO_OLD);
+      shard.host().stats().add(HostStats.Event.CALL_TOO_OLD);
       return CallDates.TOO_OLD;
     }
     // A task that awaits this one may repeat it for days, and says whether it does.
     if (call.repeated()
         && TaskKeyStamp.dayOfCallingTask(call).stream()
             .anyMatch(shard.meta().forgottenDays()::lostSince)) {
-      shard.site().stats().add(HostStats.Event.TASK_MAYBE_FORGOTTEN);
+      shard.host().stats().add(HostStats.Event.TASK_MAYBE_FORGOTTEN);
       return UnfinishedTaskAnswers.LOG_LOST;
     }
     boolean mayBeRepeat = call.id().named() || call.repeated();
@@ -440,7 +440,7 @@ final class TaskLog {
     }
     // Otherwise each failover of an idle shard would start the wait again.
     shard.meta().saveClockIfAheadS(ShardClock.SLACK_S);
-    shard.site().stats().add(HostStats.Event.TASK_MAYBE_FORGOTTEN);
+    shard.host().stats().add(HostStats.Event.TASK_MAYBE_FORGOTTEN);
     return UnfinishedTaskAnswers.FORGOTTEN;
   }
 
@@ -496,7 +496,7 @@ final class TaskLog {
   }
 
   private int era() {
-    return shard.site().cluster().topology().era();
+    return shard.host().cluster().topology().era();
   }
 
   /** Later steps hang on the seed, so those of a forgotten task are never taken for this one's. */

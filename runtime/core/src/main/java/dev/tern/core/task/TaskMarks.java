@@ -39,7 +39,7 @@ final class TaskMarks {
 
   TaskMarks(Shard shard) {
     this.shard = shard;
-    this.memory = new BudgetShare(shard.site().taskMarks());
+    this.memory = new BudgetShare(shard.host().taskMarks());
   }
 
   @Nullable MarkedTask get(TaskName name) {
@@ -52,7 +52,7 @@ final class TaskMarks {
     if (get(name) != null || (nested && ofActorBytes < 2 * ROOM_BYTES)) {
       return true;
     }
-    ByteBudget ofHost = shard.site().taskMarks();
+    ByteBudget ofHost = shard.host().taskMarks();
     return !ofHost.exceeded() && ofActorBytes < (ofHost.halfUsed() ? MODEST_BYTES : ROOM_BYTES);
   }
 

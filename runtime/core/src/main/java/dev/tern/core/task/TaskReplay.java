@@ -155,7 +155,7 @@ final class TaskReplay {
    * failure only if an earlier run went on from one.
    */
   private void redo(TaskCall work, boolean threwBefore, int step, int nextAnswer) {
-    shard.site().stats().add(HostStats.Event.TASK_WORK_REDONE);
+    shard.host().stats().add(HostStats.Event.TASK_WORK_REDONE);
     work.sender.accept(
         answer ->
             shard.run(

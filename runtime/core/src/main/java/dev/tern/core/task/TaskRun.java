@@ -12,10 +12,10 @@ import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.NewerArgument;
 import dev.tern.api.spi.RunStopped;
-import dev.tern.core.Catalog;
 import dev.tern.core.Check;
 import dev.tern.core.MemoryErrors;
 import dev.tern.core.caller.Caller;
+import dev.tern.core.schema.Catalog;
 import dev.tern.core.shard.CallAttempt;
 import dev.tern.core.shard.HostStats;
 import dev.tern.core.shard.Shard;
@@ -91,24 +91,24 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run {
     this.shard = shard;
     this.first = attempt;
     this.type = Objects.requireNonNull(catalog.type(attempt.call().actor().type()));
-    this.failures = new TaskFailures(shard.site().failures(), attempt);
+    this.failures = new TaskFailures(shard.host().failures(), attempt);
     this.log = log;
     this.exposures = new InDoubtUpdates(log);
     this.releases = new OutcomeReleaser(shard, exposures);
     this.code =
         new TaskCalls(
-            shard.site().loop(),
+            shard.host().loop(),
             caller,
             catalog,
             log,
             attempt,
             this::asked,
             thrown -> failures.report(thrown, true));
-    this.beganMs = shard.site().loop().millis();
+    this.beganMs = shard.host().loop().millis();
     this.told = new ToldFailures(log, code, beganMs);
     this.nextStep = new StepWriter(log, code, told, exposures, releases);
     this.sender = new TaskSender(shard, attempt, log, exposures, relays, this);
-    this.closer = new RunCloser(shard.site().stats(), log, nextStep, onEnd);
+    this.closer = new RunCloser(shard.host().stats(), log, nextStep, onEnd);
     this.uncaught = new UncaughtFailures(log, closer, this::workFailed);
   }
 
@@ -136,7 +136,7 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run {
           } else if (actorDeleted && log.earlier().isEmpty()) {
             closer.answerAfterCommit(LiveState.WAS_DELETED);
           } else if (!closer.closed()) {
-            shard.site().slowCalls().pace(first, mayRun -> shard.run(() -> begin(mayRun)));
+            shard.host().slowCalls().pace(first, mayRun -> shard.run(() -> begin(mayRun)));
           }
         });
   }
@@ -163,7 +163,7 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run {
 
   @Override
   public boolean overdue() {
-    return shard.site().loop().millis() - beganMs > LONGEST_RUN_MS;
+    return shard.host().loop().millis() - beganMs > LONGEST_RUN_MS;
   }
 
   /** Ends an {@link #overdue} run. If it has only waited for itself, so will the next. */
@@ -176,7 +176,7 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run {
   }
 
   private void run() {
-    if (shard.site().quarantine().objection(first) instanceof Answer banned) {
+    if (shard.host().bans().objection(first) instanceof Answer banned) {
       // Only the log can tell that nothing of the task has happened.
       closer.answer(log.earlier().isEmpty() ? banned : QUARANTINED);
       return;
@@ -185,7 +185,7 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run {
     try {
       running = type.start(method(), new Input(first.call().arguments()), code);
     } catch (Malformed e) {
-      if (LiveState.awaitsBuild(e, type, shard.site().deployed())) {
+      if (LiveState.awaitsBuild(e, type, shard.host().deployed())) {
         closer.refuse(LiveState.NEWER_ARGUMENT);
       } else {
         Answer invalid = failures.malformed(e);
@@ -201,7 +201,7 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run {
     var _ =
         running.whenComplete(
             (value, failure) ->
-                shard.site().loop().execute(() -> shard.run(() -> returned(value, failure))));
+                shard.host().loop().execute(() -> shard.run(() -> returned(value, failure))));
     new TaskReplay(shard, log, code, nextStep, exposures, closer, this).start();
   }
 
@@ -221,7 +221,7 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run {
       closer.answer(log.outdated());
       return;
     }
-    if (!exposures.takeOver(open.values(), shard.site().cluster().topology())) {
+    if (!exposures.takeOver(open.values(), shard.host().cluster().topology())) {
       abandon();
       return;
     }
@@ -287,7 +287,7 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run {
       call.failure = answer;
     } else if (!call.undecidedBy(answer)) {
       hear(call, answer);
-    } else if (call.worthRepeating(answer, shard.site().loop().millis())) {
+    } else if (call.worthRepeating(answer, shard.host().loop().millis())) {
       sender.send(call);
     } else {
       call.state = call.updates() ? State.STALLED : State.FAILED;
@@ -384,7 +384,7 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run {
   private void advanceSoon() {
     if (!advancing && !replaying) {
       advancing = true;
-      shard.site().loop().execute(() -> shard.run(this::advance));
+      shard.host().loop().execute(() -> shard.run(this::advance));
     }
   }
 
@@ -544,6 +544,6 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run {
   }
 
   private void count(HostStats.Event event) {
-    shard.site().stats().add(event);
+    shard.host().stats().add(event);
   }
 }

@@ -50,8 +50,8 @@ final class TaskSender {
       run.abandon();
       return;
     }
-    Topology topology = shard.site().cluster().topology();
-    call.sentAt(shard.site().loop().millis());
+    Topology topology = shard.host().cluster().topology();
+    call.sentAt(shard.host().loop().millis());
     InDoubtUpdate sent = log.now();
     Consumer<Answer> listener =
         answer ->
@@ -80,7 +80,7 @@ final class TaskSender {
   boolean awaitsDirectory(List<TaskCall> unlogged) {
     boolean awaits = false;
     for (TaskCall call : unlogged) {
-      if (shard.site().cluster().topology().lacks(call.birthRegion)) {
+      if (shard.host().cluster().topology().lacks(call.birthRegion)) {
         awaits = true;
         askDirectory(call);
       }
@@ -97,7 +97,7 @@ final class TaskSender {
             run.directorySaid(call, neverJoined);
           };
       shard
-          .site()
+          .host()
           .regionCheck()
           .neverJoined(call.birthRegion, sure -> answers.give(() -> heard.accept(sure)));
     }
@@ -114,9 +114,9 @@ final class TaskSender {
     CallAttempt attempt =
         call.nestedIn(
             task,
-            answer -> shard.site().loop().execute(() -> answers.give(() -> ranOwn(call, answer))));
+            answer -> shard.host().loop().execute(() -> answers.give(() -> ranOwn(call, answer))));
     if (attempt != null) {
-      shard.site().stats().add(HostStats.Event.CALL);
+      shard.host().stats().add(HostStats.Event.CALL);
       call.state = State.SENT;
       log.callActor(attempt);
     }

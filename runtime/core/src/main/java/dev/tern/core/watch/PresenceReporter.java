@@ -4,12 +4,12 @@ import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
 import dev.tern.core.call.Audience;
 import dev.tern.core.call.CallMessage;
+import dev.tern.core.call.CallerNames;
 import dev.tern.core.call.WatchKey;
 import dev.tern.core.effects.LetterBatch;
 import dev.tern.core.effects.PresenceReport;
 import dev.tern.core.port.Message;
 import dev.tern.core.port.Peer;
-import dev.tern.core.quarantine.CallerNames;
 import java.util.function.Consumer;
 
 /** Tells an actor, wherever it is, when this region's watchers of one question last showed life. */
@@ -91,6 +91,6 @@ final class PresenceReporter implements Peer {
   }
 
   private long nowMs() {
-    return topics.shard.site().loop().millis();
+    return topics.shard.host().loop().millis();
   }
 }

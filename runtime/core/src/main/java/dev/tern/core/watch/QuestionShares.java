@@ -1,6 +1,6 @@
 package dev.tern.core.watch;
 
-import dev.tern.core.quarantine.CallerNames;
+import dev.tern.core.call.CallerNames;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;

@@ -6,7 +6,6 @@ import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Answer;
 import dev.tern.core.ActorId;
-import dev.tern.core.Catalog;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.call.CallMessage.Await;
 import dev.tern.core.call.CallMessage.Change;
@@ -16,6 +15,7 @@ import dev.tern.core.cluster.Cluster;
 import dev.tern.core.link.ShardMessage;
 import dev.tern.core.ownership.Ownership;
 import dev.tern.core.port.Peer;
+import dev.tern.core.schema.Catalog;
 import dev.tern.core.shard.ByteBudget;
 import dev.tern.core.shard.Shard;
 import java.util.ArrayList;
@@ -148,7 +148,7 @@ public final class StandingQueries {
 
   /** The mark of a value that is later than all before it in this epoch. */
   WatchCursor mark(long version, long digest) {
-    Cluster cluster = shard.site().cluster();
+    Cluster cluster = shard.host().cluster();
     return new WatchCursor(
         version,
         cluster.region(),

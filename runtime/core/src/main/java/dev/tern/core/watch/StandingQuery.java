@@ -101,7 +101,7 @@ final class StandingQuery {
   StandingQuery(StandingQueries topics, WatchKey question, boolean ofHome) {
     this.topics = topics;
     this.shard = topics.shard;
-    this.loop = shard.site().loop();
+    this.loop = shard.host().loop();
     this.question = question;
     this.ofHome = ofHome;
     this.relayId = loop.random().nextLong();
@@ -221,7 +221,7 @@ final class StandingQuery {
   }
 
   private void ask(WatchKey asked, ObjLongConsumer<Answer> then) {
-    shard.site().stats().add(HostStats.Event.WATCH_EVALUATED);
+    shard.host().stats().add(HostStats.Event.WATCH_EVALUATED);
     Evaluation evaluation = new Evaluation(then);
     long beganNanos = loop.nanos();
     topics.desk.door.accept(evaluation, asked.call());
@@ -315,7 +315,7 @@ final class StandingQuery {
     if (tell != null && value != null && !tooOld && (undone || news)) {
       watcher.waiting = null;
       waiting--;
-      shard.site().stats().add(HostStats.Event.WATCH_PUSHED);
+      shard.host().stats().add(HostStats.Event.WATCH_PUSHED);
       tell.accept(
           undone
               ? Change.ending(watch, WatchCursor.UNDONE)
@@ -324,7 +324,7 @@ final class StandingQuery {
   }
 
   private void located(int region) {
-    relayRegion = region == shard.site().cluster().region() ? 0 : region;
+    relayRegion = region == shard.host().cluster().region() ? 0 : region;
     awaitRelay();
     if (region == 0 && !awaitsBirth) {
       awaitsBirth = true;
@@ -335,7 +335,7 @@ final class StandingQuery {
   /** No region knows of the watchers of an actor that is nowhere, and any may create it. */
   private void lookForBirth() {
     shard
-        .site()
+        .host()
         .directory()
         .lookUp(
             question.actor(),
@@ -357,7 +357,7 @@ final class StandingQuery {
   }
 
   private @Nullable Peer hostAbroad() {
-    return shard.site().cluster().owner(relayRegion, shard.number());
+    return shard.host().cluster().owner(relayRegion, shard.number());
   }
 
   /**

@@ -2,6 +2,7 @@ package dev.tern.core.witness;
 
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
+import dev.tern.core.link.CommitMark;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.StoreKeys;
 import java.util.ArrayDeque;

@@ -4,12 +4,16 @@ import dev.tern.core.Limits;
 import dev.tern.core.cluster.Cluster;
 import dev.tern.core.cluster.LocalWitness;
 import dev.tern.core.directory.Topology;
+import dev.tern.core.link.CommitMark;
+import dev.tern.core.link.CommitMarkMessage;
 import dev.tern.core.link.ShardEnvelope;
 import dev.tern.core.link.ShardMessage;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Network;
 import dev.tern.core.port.Peer;
+import dev.tern.core.shard.MarkExchange;
 import dev.tern.core.shard.Shard;
+import dev.tern.core.shard.ShardWitnesses;
 import dev.tern.core.standby.StandbyGate;
 import dev.tern.core.store.Store;
 import java.util.ArrayList;
@@ -29,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * Carries the notes of all a host's shards, in one message for each other host, and remembers the
  * marks of its own region.
  */
-public final class CommitMarkGossip {
+public final class CommitMarkGossip implements MarkExchange {
   private static final int ROUND_MS = 100;
 
   private record Destination(int region, Peer host, boolean atOnce) {
@@ -87,7 +91,12 @@ public final class CommitMarkGossip {
     remembered.keepOn(disk);
   }
 
-  /** Answers down the connection, since a region that has gone back may be at unknown hosts. */
+  @Override
+  public ShardWitnesses witnessesOf(Shard shard, long coldStart) {
+    return new RollbackDetector(shard, this, coldStart);
+  }
+
+  @Override
   public void receive(Peer from, int region, List<CommitMarkMessage> notes) {
     List<CommitMarkMessage> answers = new ArrayList<>();
     for (CommitMarkMessage note : notes) {
@@ -121,7 +130,7 @@ public final class CommitMarkGossip {
     return note.answer(held, false);
   }
 
-  /** Lets go of a shard that has been closed. */
+  @Override
   public void remove(Shard shard) {
     if (shards[shard.number()] instanceof RollbackDetector witnesses) {
       witnesses.finish();
@@ -139,7 +148,7 @@ public final class CommitMarkGossip {
    * learn that their epochs have ended, and so are checked while the other regions are in reach.
    */
   void fencedUnder(Shard shard, long coldStart) {
-    int groups = shard.site().store().groups();
+    int groups = shard.host().store().groups();
     int group = Store.groupOf(shard.number(), groups);
     if (coldStarts.put(group, coldStart) instanceof Long before && before != coldStart) {
       for (int number = 0; number < shards.length; number++) {

@@ -4,6 +4,7 @@ import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.Limits;
 import dev.tern.core.cluster.Cluster;
+import dev.tern.core.link.CommitMark;
 import dev.tern.core.port.Loop;
 import java.util.Arrays;
 import java.util.LinkedHashMap;

@@ -2,6 +2,9 @@ package dev.tern.core.witness;
 
 import dev.tern.core.cluster.DatabaseWitnesses;
 import dev.tern.core.cluster.LocalWitness;
+import dev.tern.core.link.CommitMark;
+import dev.tern.core.link.CommitMarkMessage;
+import dev.tern.core.link.CommitStamp;
 import dev.tern.core.shard.Shard;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -82,8 +85,8 @@ final class LocalWitnesses {
     this.shard = shard;
     this.exchange = exchange;
     this.history = history;
-    this.region = shard.site().cluster().storeTrust().databaseWitnesses();
-    this.ofDatabase = shard.site().store().mayFailOverToALateCopy();
+    this.region = shard.host().cluster().storeTrust().databaseWitnesses();
+    this.ofDatabase = shard.host().store().mayFailOverToALateCopy();
     this.set =
         new WitnessSet(
             shard,
@@ -112,7 +115,7 @@ final class LocalWitnesses {
    */
   boolean mostAnswered() {
     long silent = current().stream().filter(it -> it.ofRegion && !it.answered).count();
-    return (silent == 0 || 2 * silent < shard.site().cluster().storeTrust().witnessCount())
+    return (silent == 0 || 2 * silent < shard.host().cluster().storeTrust().witnessCount())
         && (!ofDatabase || witnessed(found, 1));
   }
 
@@ -154,7 +157,7 @@ final class LocalWitnesses {
   /** Has the lane look again at what waits for this shard's witnesses. */
   void wakeLane() {
     if (ofDatabase) {
-      shard.lane().witnessed();
+      shard.pipeline().witnessed();
     }
   }
 
@@ -230,7 +233,7 @@ final class LocalWitnesses {
     }
     if (trusted
         && !tooFew
-        && !shard.site().cluster().storeTrust().stopped()
+        && !shard.host().cluster().storeTrust().stopped()
         && (set.unsaved() || nowMs() - openedAtMs >= KEEP_SET_MS)) {
       shard.run(() -> set.moveTo(region.preferred()));
       regroup();
@@ -335,6 +338,6 @@ final class LocalWitnesses {
   }
 
   private long nowMs() {
-    return shard.site().loop().millis();
+    return shard.host().loop().millis();
   }
 }

@@ -1,6 +1,8 @@
 package dev.tern.core.witness;
 
-import dev.tern.core.shard.OwedPushes;
+import dev.tern.core.link.CommitMark;
+import dev.tern.core.link.CommitMarkMessage;
+import dev.tern.core.link.CommitStamp;
 import dev.tern.core.shard.Shard;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -20,12 +22,13 @@ final class RemoteNotes {
   /** The last two give the {@link RollbackDetector}'s present verdict on the store. */
   RemoteNotes(
       Shard shard,
+      CommitMarkGossip exchange,
       CommitHistory history,
       long run,
       BooleanSupplier trusted,
       BooleanSupplier contradicted) {
     this.shard = shard;
-    this.exchange = shard.site().marks();
+    this.exchange = exchange;
     this.history = history;
     this.run = run;
     this.trusted = trusted;
@@ -34,7 +37,7 @@ final class RemoteNotes {
 
   /** Sends a note if one is due. {@code settled} says that nothing waits for any witness. */
   void tell(RemoteWitness witness, CommitMark toSave, boolean settled) {
-    long nowMs = shard.site().loop().millis();
+    long nowMs = shard.host().loop().millis();
     boolean urgent = witness.answered && !toSave.equals(CommitMark.NONE);
     // One that is being written to says what it holds in its own next note.
     boolean asks = urgent || !witness.movedOn || !witness.answered || !settled;
@@ -70,10 +73,12 @@ final class RemoteNotes {
         trusted.getAsBoolean(),
         onDisk,
         0,
-        opens ? shard.lapses().owed().owedFromHere(witness.region) : OwedPushes.ANY_ACTOR);
+        opens
+            ? shard.missedPushes().owed().owedFromHere(witness.region)
+            : CommitMarkMessage.ANY_ACTOR);
   }
 
   boolean reachable(int region) {
-    return shard.site().links().reachable(region, shard.number());
+    return shard.host().links().reachable(region, shard.number());
   }
 }

@@ -1,5 +1,7 @@
 package dev.tern.core.witness;
 
+import dev.tern.core.link.CommitMark;
+
 /** The same shard in another region, as one epoch of this region's shard knows it. */
 final class RemoteWitness {
   final int region;

@@ -3,6 +3,7 @@ package dev.tern.core.witness;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.directory.Topology;
+import dev.tern.core.link.CommitMark;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.StoreKeys;
 import java.util.ArrayList;
@@ -25,6 +26,7 @@ final class RemoteWitnesses {
   private record Handover(int receiver, CommitMark mark, Runnable start) {}
 
   private final Shard shard;
+  private final CommitMarkGossip exchange;
   private final CommitHistory history;
   private final List<RemoteWitness> witnesses = new ArrayList<>(0);
   private final List<Handover> handovers = new ArrayList<>(0);
@@ -39,7 +41,8 @@ final class RemoteWitnesses {
   /** A mark at or after the batch that replaced the former quorum, once that is confirmed. */
   private CommitMark replacedAt = CommitMark.NONE;
 
-  RemoteWitnesses(Shard shard, CommitHistory history) {
+  RemoteWitnesses(Shard shard, CommitMarkGossip exchange, CommitHistory history) {
+    this.exchange = exchange;
     this.shard = shard;
     this.history = history;
   }
@@ -104,7 +107,7 @@ final class RemoteWitnesses {
   /** Brings the lists up to date, and returns whether they are unsaved. The shard is trusted. */
   boolean review() {
     List<Integer> now = Arrays.stream(others()).filter(it -> in(it).checked).boxed().toList();
-    if (!now.equals(checked) && !shard.site().store().mayFailOverToALateCopy()) {
+    if (!now.equals(checked) && !shard.host().store().mayFailOverToALateCopy()) {
       checked = now;
       unsaved = true;
     }
@@ -185,7 +188,7 @@ final class RemoteWitnesses {
 
   /** A region that is gone is silent, so a copy that names it needs all the rest to answer. */
   private boolean enough(List<Integer> regions, IntPredicate holdsMark) {
-    Topology topology = shard.site().cluster().topology();
+    Topology topology = shard.host().cluster().topology();
     int gone = count(regions, topology::gone);
     int holders = count(regions, it -> !topology.gone(it) && holdsMark.test(it));
     return gone == regions.size() || holders >= (gone == 0 ? 2 : 1);
@@ -205,6 +208,6 @@ final class RemoteWitnesses {
   }
 
   private int[] others() {
-    return shard.site().marks().others();
+    return exchange.others();
   }
 }

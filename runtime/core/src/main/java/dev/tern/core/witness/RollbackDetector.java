@@ -1,20 +1,19 @@
 package dev.tern.core.witness;
 
-import dev.tern.api.spi.Answer;
 import dev.tern.core.cluster.Cluster;
+import dev.tern.core.link.CommitMark;
+import dev.tern.core.link.CommitMarkMessage;
+import dev.tern.core.link.CommitStamp;
 import dev.tern.core.shard.HostStats;
 import dev.tern.core.shard.Shard;
+import dev.tern.core.shard.ShardWitnesses;
 import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.store.Store;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** One open shard's marks with its own region's hosts and the other regions, and theirs with it. */
-public final class RollbackDetector {
-  public static final Answer UNTRUSTED =
-      new Answer.Refused(
-          Answer.Cause.REGION_UNREACHABLE,
-          "this region has restarted, or its nodes have lost touch, and confirms nothing until it has heard from the others; see 'tern status'");
+final class RollbackDetector implements ShardWitnesses {
 
   /** A region that is within reach may still not answer, as when its own store is away. */
   private static final int PATIENCE_MS = 1000;
@@ -51,19 +50,19 @@ public final class RollbackDetector {
   /**
    * @param coldStart as in {@link Store.Fence}
    */
-  public RollbackDetector(Shard shard, long coldStart) {
+  RollbackDetector(Shard shard, CommitMarkGossip exchange, long coldStart) {
     this.shard = shard;
     this.coldStart = coldStart;
-    this.cluster = shard.site().cluster();
-    this.exchange = shard.site().marks();
+    this.cluster = shard.host().cluster();
+    this.exchange = exchange;
     this.run = exchange.nextRun();
     this.history = new CommitHistory(shard, run);
     this.local = new LocalWitnesses(shard, exchange, history, this::attendNow);
-    this.remote = new RemoteWitnesses(shard, history);
-    this.notes = new RemoteNotes(shard, history, run, () -> trusted, () -> contradicted);
+    this.remote = new RemoteWitnesses(shard, exchange, history);
+    this.notes = new RemoteNotes(shard, exchange, history, run, () -> trusted, () -> contradicted);
   }
 
-  /** Takes an entry that the shard found as it opened, and returns false if it is no mark. */
+  @Override
   public boolean restore(Store.Entry entry) {
     if (Arrays.equals(entry.key(), StoreKeys.earlierMarks())) {
       history.restoreEarlier(entry.value());
@@ -81,14 +80,12 @@ public final class RollbackDetector {
     return true;
   }
 
-  /**
-   * The other regions' marks. One that leaves passes them on with the actors that it was handed.
-   */
+  @Override
   public Store.Entry othersMarks() {
     return new Store.Entry(StoreKeys.othersMarks(), remote.marks());
   }
 
-  /** Takes a leaver's {@link #othersMarks} into the open batch, and returns false for all else. */
+  @Override
   public boolean inherit(Store.Entry entry) {
     if (!Arrays.equals(entry.key(), StoreKeys.othersMarks())) {
       return false;
@@ -98,10 +95,7 @@ public final class RollbackDetector {
     return true;
   }
 
-  /**
-   * Runs {@code then}, unless the store has gone back: at once if it has had no cold start since
-   * the shard was last trusted, and otherwise when those who can answer have.
-   */
+  @Override
   public void consult(Runnable then) {
     if (exchange.repeatsEpoch(shard)) {
       contradicted = true;
@@ -118,7 +112,7 @@ public final class RollbackDetector {
     exchange.fencedUnder(shard, coldStart);
     exchange.add(shard, this);
     if (warm && !contradicted) {
-      shard.site().stats().add(HostStats.Event.SHARD_OPENED_WARM);
+      shard.host().stats().add(HostStats.Event.SHARD_OPENED_WARM);
       trust();
       shard.run(then);
     } else {
@@ -128,10 +122,7 @@ public final class RollbackDetector {
     attend();
   }
 
-  /**
-   * Whether the shard may confirm anything. It may not while its store has restarted and too few
-   * other regions have answered, for they may have been handed an actor that the store still has.
-   */
+  @Override
   public boolean trusted() {
     if (!trusted) {
       long vouchedAtMs = cluster.storeTrust().vouchedAtMs(shard.number(), coldStart);
@@ -142,7 +133,7 @@ public final class RollbackDetector {
     return trusted && !local.tooFew();
   }
 
-  /** Reads what {@link #trusted} will. The result means nothing. */
+  @Override
   public int prefetch() {
     return Boolean.hashCode(local.tooFew());
   }
@@ -184,18 +175,12 @@ public final class RollbackDetector {
     }
   }
 
-  /**
-   * Whether the shard is trusted, and those for whom {@link #afterWitnessed} waits are in reach.
-   */
+  @Override
   public boolean mayHandOver(int receiver) {
-    return trusted() && remote.canWitness(receiver) && !shard.site().standby().gate().mayDrop();
+    return trusted() && remote.canWitness(receiver) && !shard.host().standby().gate().mayDrop();
   }
 
-  /**
-   * As {@link Shard#afterCommit}, for an output that gives an actor to another region, which may be
-   * out of reach when the shard's past is next checked. So it also waits for {@link
-   * RemoteWitnesses} and, since hosts vouch for a database, for all of this region's witnesses.
-   */
+  @Override
   public void afterWitnessed(int receiver, Runnable output) {
     shard.afterCommit(
         () -> {
@@ -208,40 +193,35 @@ public final class RollbackDetector {
         });
   }
 
-  /** Whether anything but marks may pass between this shard and a region. */
+  @Override
   public boolean cleared(int region) {
     return region == cluster.region()
         || (!contradicted && (remote.in(region).checked || cluster.topology().gone(region)));
   }
 
+  @Override
   public boolean allAnswered() {
     return remote.allAnswered();
   }
 
-  /** The last epoch before this one of which the store holds a batch with a mark, or 0. */
+  @Override
   public long lastEpochThatWrote() {
     return history.lastEarlierEpoch();
   }
 
+  @Override
   public CommitStamp postmark() {
     return new CommitStamp(shard.epoch(), history.committed());
   }
 
-  /**
-   * Whether a message may be acted on. If so, its mark is saved with whatever it causes. One from
-   * an epoch that has been succeeded may not: its successor did not have to reach this mark.
-   */
+  @Override
   public boolean admits(int region, CommitStamp sender) {
     return sender.epoch() == 0
         || region == cluster.region()
         || (cleared(region) && hear(remote.in(region), sender));
   }
 
-  /**
-   * Says that a batch is about to be sealed.
-   *
-   * @param sequence its number, if it writes
-   */
+  @Override
   public void finishBatch(boolean writes, long sequence) {
     if (unsaved && (writes || saveDue)) {
       unsaved = false;
@@ -259,6 +239,7 @@ public final class RollbackDetector {
     }
   }
 
+  @Override
   public void confirmed(long sequence) {
     if (sequence > 0) {
       exchange.wrote(shard);
@@ -273,26 +254,26 @@ public final class RollbackDetector {
     }
   }
 
-  /** Until then the shard has shown nothing, and would not hear their answers. */
+  @Override
   public boolean consulted() {
     return consulted;
   }
 
-  /** Takes a batch that is in the database, and not yet witnessed. Returns its mark. */
+  @Override
   public CommitMark stored(long sequence) {
     exchange.wrote(shard);
     var _ = history.confirmed(sequence);
     return history.committed();
   }
 
-  /** Tells the local witnesses the latest mark, and asks them for theirs. Returns the round. */
+  @Override
   public long ask() {
     long round = local.beginRound();
     attendNow();
     return round;
   }
 
-  /** Whether most have yet to answer, or to save the mark. The lane is told when that changes. */
+  @Override
   public boolean awaitedFor(CommitMark mark, long round) {
     return !shard.closed() && (contradicted || !local.witnessed(mark, round));
   }
@@ -422,7 +403,7 @@ public final class RollbackDetector {
       witness.holds = note.receiver().committed();
       if (note.answers() == run && !contradicted) {
         if (!witness.answered) {
-          shard.lapses().firstAnswer(region, note.owedPushes());
+          shard.missedPushes().firstAnswer(region, note.owedPushes());
         }
         witness.answered = true;
         witness.checked = true;
@@ -488,7 +469,7 @@ public final class RollbackDetector {
                 history.holds(heard.committed()) ? "epoch " + heard.epoch() : heard.committed());
     Runnable stop = () -> cluster.storeTrust().wentBack(evidence);
     if (local.ofDatabase()) {
-      shard.lane().endAfterFenceCheck(shard, stop);
+      shard.pipeline().endAfterFenceCheck(shard, stop);
     } else {
       shard.afterCommit(stop);
     }
@@ -532,6 +513,6 @@ public final class RollbackDetector {
   }
 
   private long nowMs() {
-    return shard.site().loop().millis();
+    return shard.host().loop().millis();
   }
 }

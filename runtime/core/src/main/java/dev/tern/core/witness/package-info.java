@@ -1,6 +1,6 @@
 /**
  * Notices that a region's store has gone back in time, which nothing inside it can show. Each shard
- * leaves a {@link dev.tern.core.witness.CommitMark} with the same shard of every other region and a
+ * leaves a {@link dev.tern.core.link.CommitMark} with the same shard of every other region and a
  * few hosts of its own, and asks for it back before it opens, unless the store has had no cold
  * start since it last did. journal/witnesses.md and journal/cold-start.md have the argument.
  *

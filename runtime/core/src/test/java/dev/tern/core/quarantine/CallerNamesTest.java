@@ -2,6 +2,7 @@ package dev.tern.core.quarantine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.core.call.CallerNames;
 import org.junit.jupiter.api.Test;
 
 final class CallerNamesTest {

@@ -2,6 +2,9 @@ package dev.tern.core.witness;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.core.link.CommitMark;
+import dev.tern.core.link.CommitMarkMessage;
+import dev.tern.core.link.CommitStamp;
 import org.junit.jupiter.api.Test;
 
 /** A witness of a database holds the mark of an earlier owner, and is told that of the next. */

@@ -2,9 +2,9 @@ package dev.tern.server.config;
 
 import dev.tern.core.Limits;
 import dev.tern.core.port.Address;
-import dev.tern.store.raft.StoreSettings;
-import dev.tern.store.raft.StoreSettings.Node;
-import dev.tern.store.raft.StoreSettings.WritePath;
+import dev.tern.store.raft.config.StoreSettings;
+import dev.tern.store.raft.config.StoreSettings.Node;
+import dev.tern.store.raft.config.StoreSettings.WritePath;
 import dev.tern.store.raft.group.scrub.ScrubSettings;
 import java.util.List;
 import java.util.Locale;

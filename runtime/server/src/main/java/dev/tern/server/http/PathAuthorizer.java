@@ -1,7 +1,7 @@
 package dev.tern.server.http;
 
-import dev.tern.core.access.Role;
 import dev.tern.core.access.VerifiedToken;
+import dev.tern.core.call.Role;
 import dev.tern.server.security.NodeAuthentication;
 import dev.tern.transport.ClientThrottle;
 import io.netty.handler.codec.http.HttpHeaderNames;

@@ -7,7 +7,7 @@ import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.ActorMethod.Kind;
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.codec.Shape;
-import dev.tern.core.Catalog;
+import dev.tern.core.schema.Catalog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;

@@ -7,7 +7,7 @@ import dev.tern.api.Instances;
 import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.ActorMethod.Kind;
 import dev.tern.api.spi.ActorType;
-import dev.tern.core.Catalog;
+import dev.tern.core.schema.Catalog;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;

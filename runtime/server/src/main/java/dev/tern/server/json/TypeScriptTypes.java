@@ -10,7 +10,7 @@ import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.codec.Field;
 import dev.tern.api.spi.codec.Shape;
 import dev.tern.api.spi.codec.Shape.Primitive;
-import dev.tern.core.Catalog;
+import dev.tern.core.schema.Catalog;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;

@@ -2,11 +2,11 @@ package dev.tern.server.security;
 
 import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.ActorType;
-import dev.tern.core.Catalog;
 import dev.tern.core.access.AccessPolicy;
 import dev.tern.core.access.AccessRule;
 import dev.tern.core.access.RenamedKeys;
 import dev.tern.core.access.VerifiedToken;
+import dev.tern.core.schema.Catalog;
 import dev.tern.server.config.BadConfig;
 import dev.tern.server.config.IssuerConfig;
 import dev.tern.server.config.NodeConfig;

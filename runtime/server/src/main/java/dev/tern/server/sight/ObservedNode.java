@@ -1,8 +1,8 @@
 package dev.tern.server.sight;
 
-import dev.tern.core.Catalog;
 import dev.tern.core.cluster.Routes;
 import dev.tern.core.directory.Topology;
+import dev.tern.core.schema.Catalog;
 import dev.tern.core.store.ShippingProgress;
 import dev.tern.server.config.NodeConfig;
 import dev.tern.store.raft.group.ReplicaHealth;

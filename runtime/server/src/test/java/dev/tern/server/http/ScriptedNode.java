@@ -1,7 +1,6 @@
 package dev.tern.server.http;
 
 import dev.tern.api.spi.Answer;
-import dev.tern.core.Catalog;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.caller.Caller;
 import dev.tern.core.caller.CallerSettings;
@@ -11,6 +10,7 @@ import dev.tern.core.effects.DeadLetterOrder;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Peer;
 import dev.tern.core.port.Protocol;
+import dev.tern.core.schema.Catalog;
 import dev.tern.core.schema.SchemaHistory;
 import dev.tern.lanternfall.probe.MultiLogType;
 import dev.tern.lanternfall.probe.SingleLogType;

@@ -6,7 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.tern.api.spi.codec.Field;
 import dev.tern.api.spi.codec.Shape;
-import dev.tern.core.Catalog;
+import dev.tern.core.schema.Catalog;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tern.api.spi.Output;
-import dev.tern.core.Catalog;
 import dev.tern.core.port.Message;
 import dev.tern.core.port.Protocol;
+import dev.tern.core.schema.Catalog;
 import dev.tern.server.config.BadConfig;
 import dev.tern.server.config.NodeConfig;
 import dev.tern.transport.Endpoint;

@@ -2,8 +2,8 @@ package dev.tern.server.sight;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tern.core.Catalog;
 import dev.tern.core.cluster.RemoteRoutes;
+import dev.tern.core.schema.Catalog;
 import dev.tern.server.config.NodeConfig;
 import dev.tern.store.raft.node.DiskStatus;
 import dev.tern.transport.Endpoint;

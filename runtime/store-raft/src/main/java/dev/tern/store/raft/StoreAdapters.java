@@ -12,6 +12,7 @@ import dev.tern.core.store.Store;
 import dev.tern.store.raft.adapter.GroupClient;
 import dev.tern.store.raft.adapter.RaftDirectory;
 import dev.tern.store.raft.adapter.RaftStore;
+import dev.tern.store.raft.config.StoreSettings;
 import dev.tern.store.raft.identity.StampedNetwork;
 import dev.tern.store.raft.identity.StoreIdentity;
 import dev.tern.store.raft.wire.GroupView;

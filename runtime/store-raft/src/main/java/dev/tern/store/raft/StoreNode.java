@@ -4,6 +4,7 @@ import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Network;
 import dev.tern.core.port.Protocol;
+import dev.tern.store.raft.config.StoreSettings;
 import dev.tern.store.raft.group.ReplicaHealth;
 import dev.tern.store.raft.identity.IdentityAgent;
 import dev.tern.store.raft.identity.IdentityMismatch;

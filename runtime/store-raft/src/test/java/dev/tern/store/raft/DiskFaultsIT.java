@@ -2,7 +2,8 @@ package dev.tern.store.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tern.store.raft.StoreSettings.Node;
+import dev.tern.store.raft.config.StoreSettings;
+import dev.tern.store.raft.config.StoreSettings.Node;
 import dev.tern.store.raft.group.DiskHealth;
 import dev.tern.store.raft.group.ReplicaHealth;
 import dev.tern.store.raft.group.log.DurableFolders;

@@ -2,8 +2,9 @@ package dev.tern.store.raft;
 
 import dev.tern.core.store.Commit;
 import dev.tern.core.store.Store;
-import dev.tern.store.raft.StoreSettings.Node;
-import dev.tern.store.raft.StoreSettings.WritePath;
+import dev.tern.store.raft.config.StoreSettings;
+import dev.tern.store.raft.config.StoreSettings.Node;
+import dev.tern.store.raft.config.StoreSettings.WritePath;
 import dev.tern.testkit.contract.StoreContract;
 import java.nio.file.Path;
 import java.util.HashMap;

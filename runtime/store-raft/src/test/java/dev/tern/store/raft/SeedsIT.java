@@ -1,7 +1,8 @@
 package dev.tern.store.raft;
 
 import dev.tern.core.port.Address;
-import dev.tern.store.raft.StoreSettings.Node;
+import dev.tern.store.raft.config.StoreSettings;
+import dev.tern.store.raft.config.StoreSettings.Node;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -3,7 +3,8 @@ package dev.tern.store.raft;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tern.store.raft.StoreSettings.Node;
+import dev.tern.store.raft.config.StoreSettings;
+import dev.tern.store.raft.config.StoreSettings.Node;
 import dev.tern.store.raft.group.ReplicaHealth;
 import dev.tern.store.raft.group.log.DurableFolders;
 import dev.tern.store.raft.identity.StoreIdentity;

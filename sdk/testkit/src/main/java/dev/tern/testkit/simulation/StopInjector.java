@@ -2,7 +2,7 @@ package dev.tern.testkit.simulation;
 
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Input;
-import dev.tern.core.Catalog;
+import dev.tern.core.schema.Catalog;
 import dev.tern.testkit.world.World;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

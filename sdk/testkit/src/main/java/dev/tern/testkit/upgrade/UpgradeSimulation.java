@@ -1,8 +1,8 @@
 package dev.tern.testkit.upgrade;
 
 import dev.tern.api.Instances;
-import dev.tern.core.Catalog;
 import dev.tern.core.caller.CallerSettings;
+import dev.tern.core.schema.Catalog;
 import dev.tern.core.shard.HostStats;
 import dev.tern.testkit.cluster.RegionShape;
 import dev.tern.testkit.cluster.SimClient;

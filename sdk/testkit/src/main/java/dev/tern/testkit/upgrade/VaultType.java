@@ -11,7 +11,7 @@ import dev.tern.api.spi.Output;
 import dev.tern.api.spi.Request;
 import dev.tern.api.spi.codec.Names;
 import dev.tern.api.spi.codec.Shape;
-import dev.tern.core.Catalog;
+import dev.tern.core.schema.Catalog;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;

@@ -2,8 +2,8 @@ package dev.tern.testkit.copies;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tern.core.Catalog;
 import dev.tern.core.port.Protocol;
+import dev.tern.core.schema.Catalog;
 import dev.tern.testkit.cluster.RegionShape;
 import dev.tern.testkit.cluster.SimCluster;
 import dev.tern.testkit.cluster.SimRegion;

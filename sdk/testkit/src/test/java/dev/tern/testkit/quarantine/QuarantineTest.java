@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
-import dev.tern.core.access.Role;
+import dev.tern.core.call.Role;
 import dev.tern.core.quarantine.Ban;
 import dev.tern.core.quarantine.Quarantine;
 import dev.tern.testkit.cluster.SimClient;

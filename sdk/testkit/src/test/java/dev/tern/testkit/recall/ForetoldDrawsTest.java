@@ -3,9 +3,9 @@ package dev.tern.testkit.recall;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.Identity;
-import dev.tern.core.Catalog;
 import dev.tern.core.access.VerifiedToken;
 import dev.tern.core.caller.CallerSettings;
+import dev.tern.core.schema.Catalog;
 import dev.tern.testkit.cluster.RegionShape;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimCluster;

@@ -2,11 +2,11 @@ package dev.tern.testkit.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tern.core.Catalog;
 import dev.tern.core.data.ActorRow;
 import dev.tern.core.data.FeedBatch;
 import dev.tern.core.data.FeedStep;
 import dev.tern.core.data.StateReader;
+import dev.tern.core.schema.Catalog;
 import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.trades.Merchant.Leg;
 import dev.tern.testkit.trades.MerchantRef;

@@ -8,7 +8,7 @@ import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Output;
 import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
-import dev.tern.core.Catalog;
+import dev.tern.core.schema.Catalog;
 import dev.tern.core.shard.HostStats;
 import dev.tern.testkit.backlog.ArenaRef;
 import dev.tern.testkit.backlog.ArenaType;

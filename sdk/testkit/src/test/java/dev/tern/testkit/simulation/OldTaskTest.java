@@ -9,7 +9,7 @@ import dev.tern.api.spi.Output;
 import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
-import dev.tern.core.Catalog;
+import dev.tern.core.schema.Catalog;
 import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.shard.StoredOutcome;
 import dev.tern.testkit.cluster.RegionShape;

@@ -11,7 +11,7 @@ import dev.tern.api.spi.Output;
 import dev.tern.api.spi.Request;
 import dev.tern.api.spi.TypedMethod;
 import dev.tern.api.spi.codec.Codecs;
-import dev.tern.core.Catalog;
+import dev.tern.core.schema.Catalog;
 import dev.tern.core.schema.Schema;
 import dev.tern.core.schema.SchemaHistory;
 import dev.tern.testkit.cluster.Wiring;

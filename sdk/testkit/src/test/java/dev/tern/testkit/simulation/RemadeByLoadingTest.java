@@ -8,7 +8,7 @@ import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Output;
 import dev.tern.api.spi.TypedMethod;
-import dev.tern.core.Catalog;
+import dev.tern.core.schema.Catalog;
 import dev.tern.testkit.cluster.Wiring;
 import java.util.List;
 import org.junit.jupiter.api.Test;

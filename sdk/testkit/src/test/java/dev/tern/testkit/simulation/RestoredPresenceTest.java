@@ -3,9 +3,9 @@ package dev.tern.testkit.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.spi.Answer;
-import dev.tern.core.Catalog;
 import dev.tern.core.data.ActorRow;
 import dev.tern.core.data.StateReader;
+import dev.tern.core.schema.Catalog;
 import dev.tern.core.state.StateRestore;
 import dev.tern.testkit.cluster.Wiring;
 import java.util.List;

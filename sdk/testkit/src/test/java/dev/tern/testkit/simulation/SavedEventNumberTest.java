@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.Events;
 import dev.tern.api.Watch;
-import dev.tern.core.Catalog;
 import dev.tern.core.data.ActorRow;
 import dev.tern.core.data.StateReader;
+import dev.tern.core.schema.Catalog;
 import dev.tern.core.state.StateRestore;
 import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.cookbook.TavernRef;

@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
-import dev.tern.core.Catalog;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.effects.DeadLetter;
 import dev.tern.core.effects.DeadLetter.Cause;
 import dev.tern.core.effects.DeadLetterOrder;
+import dev.tern.core.schema.Catalog;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.cluster.SimRegion;
 import dev.tern.testkit.cluster.Wiring;

@@ -3,9 +3,9 @@ package dev.tern.testkit.simulation;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tern.core.Catalog;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Result;
+import dev.tern.core.schema.Catalog;
 import dev.tern.core.shard.HostStats;
 import dev.tern.core.store.Store;
 import dev.tern.testkit.backlog.RealmRef;

@@ -21,7 +21,7 @@ import com.nimbusds.jose.jwk.gen.OctetSequenceKeyGenerator;
 import com.nimbusds.jose.jwk.gen.RSAKeyGenerator;
 import com.nimbusds.jose.util.Base64URL;
 import dev.tern.api.Invalid;
-import dev.tern.core.access.Role;
+import dev.tern.core.call.Role;
 import dev.tern.server.config.IssuerConfig;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -8,7 +8,7 @@ import dev.tern.bench.workload.LogNormal;
 import dev.tern.bench.workload.Workload;
 import dev.tern.core.port.Address;
 import dev.tern.server.config.NodeConfig;
-import dev.tern.store.raft.StoreSettings;
+import dev.tern.store.raft.config.StoreSettings;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;

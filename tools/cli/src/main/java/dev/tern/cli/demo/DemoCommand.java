@@ -1,9 +1,9 @@
 package dev.tern.cli.demo;
 
-import dev.tern.cli.MachineResources;
 import dev.tern.lanternfall.Player;
 import dev.tern.local.ClusterSpec;
 import dev.tern.local.LocalCluster;
+import dev.tern.local.MachineResources;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;

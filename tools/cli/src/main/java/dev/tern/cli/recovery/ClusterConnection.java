@@ -2,8 +2,8 @@ package dev.tern.cli.recovery;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tern.core.Catalog;
 import dev.tern.core.directory.Topology;
+import dev.tern.core.schema.Catalog;
 import dev.tern.local.LocalCluster;
 import dev.tern.recovery.RecoveryClient;
 import dev.tern.recovery.RecoveryFailed;

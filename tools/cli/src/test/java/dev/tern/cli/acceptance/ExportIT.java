@@ -9,7 +9,7 @@ import dev.tern.api.spi.Answer;
 import dev.tern.client.StoredActors;
 import dev.tern.client.TernClient;
 import dev.tern.core.ActorId;
-import dev.tern.core.access.Role;
+import dev.tern.core.call.Role;
 import dev.tern.core.data.ActorRow;
 import dev.tern.core.state.StateRestore;
 import dev.tern.lanternfall.Player;

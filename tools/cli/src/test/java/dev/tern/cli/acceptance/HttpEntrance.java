@@ -3,7 +3,7 @@ package dev.tern.cli.acceptance;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.tern.cli.acceptance.Reply.Status;
-import dev.tern.core.access.Role;
+import dev.tern.core.call.Role;
 import dev.tern.local.Credentials;
 import dev.tern.local.LocalNode;
 import java.io.IOException;

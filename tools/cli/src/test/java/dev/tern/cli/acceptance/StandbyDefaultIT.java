@@ -4,10 +4,10 @@ import static dev.tern.cli.acceptance.Patience.until;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
-import dev.tern.cli.MachineResources;
 import dev.tern.lanternfall.Player;
 import dev.tern.local.ClusterSpec;
 import dev.tern.local.LocalCluster;
+import dev.tern.local.MachineResources;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

@@ -3,7 +3,7 @@ package dev.tern.cli.acceptance;
 import static dev.tern.cli.acceptance.Patience.until;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tern.core.Catalog;
+import dev.tern.core.schema.Catalog;
 import dev.tern.lanternfall.probe.SingleLogType;
 import dev.tern.local.ClusterSpec;
 import dev.tern.server.TernNode;

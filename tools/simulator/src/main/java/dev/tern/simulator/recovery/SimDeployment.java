@@ -1,11 +1,11 @@
 package dev.tern.simulator.recovery;
 
 import dev.tern.core.ActorId;
-import dev.tern.core.Catalog;
 import dev.tern.core.caller.CallerSettings;
 import dev.tern.core.directory.Location;
 import dev.tern.core.directory.Topology.Standing;
 import dev.tern.core.recovery.LocationReport;
+import dev.tern.core.schema.Catalog;
 import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.store.Store;
 import dev.tern.recovery.RecoveryFailed;

@@ -4,7 +4,7 @@ import dev.tern.core.ActorId;
 import dev.tern.core.directory.Claim;
 import dev.tern.core.port.Address;
 import dev.tern.simulator.disk.SimDisk;
-import dev.tern.store.raft.StoreSettings;
+import dev.tern.store.raft.config.StoreSettings;
 import dev.tern.store.raft.group.ReplicaHealth;
 import dev.tern.store.raft.group.scrub.ScrubSettings;
 import dev.tern.store.raft.wire.GroupView;

@@ -8,7 +8,7 @@ import dev.tern.simulator.raft.SimRaft;
 import dev.tern.simulator.raft.SimThreads;
 import dev.tern.store.raft.StoreAdapters;
 import dev.tern.store.raft.StoreNode;
-import dev.tern.store.raft.StoreSettings;
+import dev.tern.store.raft.config.StoreSettings;
 import dev.tern.store.raft.group.MachineMemory;
 import dev.tern.store.raft.group.ReplicaHealth;
 import dev.tern.store.raft.identity.IdentityMismatch;

@@ -2,8 +2,8 @@ package dev.tern.simulator.standby;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tern.core.Catalog;
 import dev.tern.core.caller.CallerSettings;
+import dev.tern.core.schema.Catalog;
 import dev.tern.testkit.cluster.RegionShape;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.cluster.SimRegion;

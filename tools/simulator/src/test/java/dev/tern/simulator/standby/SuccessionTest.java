@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
-import dev.tern.core.Catalog;
 import dev.tern.core.caller.CallerSettings;
 import dev.tern.core.directory.Standby;
 import dev.tern.core.directory.Standby.Phase;
 import dev.tern.core.directory.Topology.Standing;
+import dev.tern.core.schema.Catalog;
 import dev.tern.testkit.cluster.RegionShape;
 import dev.tern.testkit.cluster.SimRegion;
 import dev.tern.testkit.economy.CoinJarRef;

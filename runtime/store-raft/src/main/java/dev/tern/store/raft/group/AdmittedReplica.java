@@ -35,7 +35,7 @@ final class AdmittedReplica {
   private final AdaptiveTimeout patience;
   final ReadIndex barriers;
   private final RaftRpcClient calls;
-  private final ReplicaContext wire;
+  private final ReplicaContext context;
   private final ReplicaStorage disk;
   private final RejoinProtocol admission;
   private final RejoinDecision.Admit verdict;
@@ -56,13 +56,13 @@ final class AdmittedReplica {
 
   AdmittedReplica(
       String jraftId,
-      ReplicaContext wire,
+      ReplicaContext context,
       ReplicaStorage disk,
       RejoinProtocol admission,
       RejoinDecision.Admit verdict,
       Consumer<Exception> onFailure,
       Runnable onProgress) {
-    this.wire = wire;
+    this.context = context;
     this.disk = disk;
     this.admission = admission;
     this.verdict = verdict;
@@ -70,31 +70,40 @@ final class AdmittedReplica {
         () ->
             onFailure.accept(
                 new IOException("the group went on without a member while this replica ran"));
-    applier = new LogApplier(wire, disk, onFailure, onProgress);
-    engine = new RaftEngine(jraftId, wire, disk, applier);
-    patience = new AdaptiveTimeout(wire.loop(), wire.timeoutMs(), wire.tickMs());
+    applier = new LogApplier(context, disk, onFailure, onProgress);
+    engine = new RaftEngine(jraftId, context, disk, applier);
+    patience = new AdaptiveTimeout(context.loop(), context.timeoutMs(), context.tickMs());
     elections =
-        new PreVote(wire, disk, engine, admission, patience, !verdict.leaderless(), this::mayEnter);
+        new PreVote(
+            context, disk, engine, admission, patience, !verdict.leaderless(), this::mayEnter);
     Consumer<LogDiverged> onDiverged =
         cause -> {
           outdated = true;
           onFailure.accept(cause);
         };
     callee =
-        new RaftRpcServer(wire, disk, engine.node, admission, elections, this::outdate, onDiverged);
-    leadership = new LeaderOperations(wire, disk, engine);
-    spareCheck = new SafeToStopCheck(wire, disk);
+        new RaftRpcServer(
+            context, disk, engine.node, admission, elections, this::outdate, onDiverged);
+    leadership = new LeaderOperations(context, disk, engine);
+    spareCheck = new SafeToStopCheck(context, disk);
     barriers =
         new ReadIndex(
-            wire, engine::servingTerm, this::hasApplied, leadership::roster, this::announcedCommit);
-    calls = new RaftRpcClient(wire, disk, patience, barriers, onFailure::accept);
-    proposals = new Proposals(wire.loop(), engine.node, elections::leader);
+            context,
+            engine::servingTerm,
+            this::hasApplied,
+            leadership::roster,
+            this::announcedCommit);
+    calls = new RaftRpcClient(context, disk, patience, barriers, onFailure::accept);
+    proposals = new Proposals(context.loop(), engine.node, elections::leader);
     beat =
         new ProposalBatcher(
-            wire.loop(), wire.settings().batchGapUs() * 1000L, proposals::underWay, this::flush);
+            context.loop(),
+            context.settings().batchGapUs() * 1000L,
+            proposals::underWay,
+            this::flush);
     schedule =
         new SnapshotSchedule(
-            wire.settings().snapshotLogBytes(), wire.loop().random(), wire.nowMs());
+            context.settings().snapshotLogBytes(), context.loop().random(), context.nowMs());
   }
 
   /** Blocks. Nothing else may be called before it returns. */
@@ -112,26 +121,26 @@ final class AdmittedReplica {
     } else {
       patience.expect(entry.length);
       reassure(leadership.roster().everyone(), entry.length);
-      wire.loop().schedule(0, () -> beat.request(false)); // Once the warning has left.
+      context.loop().schedule(0, () -> beat.request(false)); // Once the warning has left.
     }
   }
 
   /** Has a leader that is {@linkplain ColdStart cold} say so in its log, and then serve. */
   void recordColdStart() {
-    long term = wire.coldStart().isPending() && !recordingColdStart ? engine.leadingTerm() : 0;
+    long term = context.coldStart().isPending() && !recordingColdStart ? engine.leadingTerm() : 0;
     if (term == 0) {
       return;
     }
     recordingColdStart = true;
     propose(
-        disk.machine.coldStart(wire.freshId()),
+        disk.machine.coldStart(context.freshId()),
         false,
         term,
         result -> {
           recordingColdStart = false;
           if (result instanceof ReplicaResult.Done && engine.leadingTerm() == term) {
-            LOG.info("Group {} has had a cold start, in term {}", wire.settings().name(), term);
-            wire.coldStart().settle();
+            LOG.info("Group {} has had a cold start, in term {}", context.settings().name(), term);
+            context.coldStart().settle();
           }
         });
   }
@@ -144,8 +153,8 @@ final class AdmittedReplica {
   private void reassure(Collection<Address> members, int comingBytes) {
     long term = disk.ballot.getTerm();
     for (Address member : members) {
-      if (!member.equals(wire.self())) {
-        wire.send(
+      if (!member.equals(context.self())) {
+        context.send(
             member, Kind.STILL_LEADING, 0, out -> out.writeVarLong(term).writeVarLong(comingBytes));
       }
     }
@@ -201,7 +210,7 @@ final class AdmittedReplica {
       case RESPONSE, ERROR -> calls.take(envelope, engine.holdsOffice());
       case ANSWERED_BELOW -> calls.answeredBelow(envelope.sender(), envelope.id());
       case CONFIRM ->
-          wire.send(
+          context.send(
               envelope.replyTo(),
               Kind.CONFIRMED,
               envelope.id(),
@@ -238,7 +247,7 @@ final class AdmittedReplica {
     recordColdStart();
     leadership.tick();
     barriers.tick();
-    if (wire.nowMs() >= snapshotNotBeforeMs
+    if (context.nowMs() >= snapshotNotBeforeMs
         && (snapshotWanted || (snapshotDue() && !logStillNeeded()))) {
       snapshot();
     }
@@ -267,7 +276,8 @@ final class AdmittedReplica {
 
   private boolean snapshotDue() {
     SnapshotManifest last = disk.snapshot();
-    return schedule.isDue(disk.log.writtenBytes(), last == null ? 0 : last.bytes(), wire.nowMs());
+    return schedule.isDue(
+        disk.log.writtenBytes(), last == null ? 0 : last.bytes(), context.nowMs());
   }
 
   /**
@@ -294,8 +304,8 @@ final class AdmittedReplica {
 
   /** To measure it reads the table of mounts, which is too slow for every tick. */
   private long usableBytes() {
-    if (wire.nowMs() >= measureDiskAtMs) {
-      measureDiskAtMs = wire.nowMs() + MEASURE_DISK_EVERY_MS;
+    if (context.nowMs() >= measureDiskAtMs) {
+      measureDiskAtMs = context.nowMs() + MEASURE_DISK_EVERY_MS;
       usableBytes = DurableFolders.usableBytes(disk.snapshots);
     }
     return usableBytes;
@@ -318,18 +328,20 @@ final class AdmittedReplica {
     snapshotNotBeforeMs = Long.MAX_VALUE;
     calls.snapshotting(true);
     long writtenBytes = disk.log.writtenBytes();
-    wire.background()
+    context
+        .background()
         .execute(
             () ->
                 engine.node.snapshot(
                     status -> {
                       SnapshotManifest written = applier.written();
                       if (!status.isOk()) {
-                        LOG.warn("No snapshot of group {} yet: {}", wire.settings().name(), status);
+                        LOG.warn(
+                            "No snapshot of group {} yet: {}", context.settings().name(), status);
                       } else if (written != null) {
                         disk.adopt(written);
                       }
-                      wire.loop().execute(() -> endSnapshot(status, writtenBytes));
+                      context.loop().execute(() -> endSnapshot(status, writtenBytes));
                     }));
   }
 
@@ -337,14 +349,14 @@ final class AdmittedReplica {
     calls.snapshotting(false);
     boolean saved = status.isOk();
     if (saved) {
-      schedule.taken(writtenBytes, wire.nowMs());
+      schedule.taken(writtenBytes, context.nowMs());
       snapshotWanted = false;
       failedSnapshots = 0;
     } else if (status.getRaftError() == RaftError.EAGAIN) {
       failedSnapshots++;
       snapshotFailure = status.getErrorMsg();
     }
-    snapshotNotBeforeMs = wire.nowMs() + (saved ? 0 : SNAPSHOT_RETRY_MS);
+    snapshotNotBeforeMs = context.nowMs() + (saved ? 0 : SNAPSHOT_RETRY_MS);
   }
 
   /** Answers all who wait. The engine is stopped separately, as that blocks. */

@@ -29,13 +29,13 @@ final class CatchUpMarker {
    * @param mayFound whether this is a founder's first disk, which has forgotten nothing
    * @param unwitnessed whether no other region could tell that a copy of the disk is an old one
    */
-  CatchUpMarker(ReplicaContext wire, ReplicaStorage disk, boolean mayFound, boolean unwitnessed)
+  CatchUpMarker(ReplicaContext context, ReplicaStorage disk, boolean mayFound, boolean unwitnessed)
       throws IOException {
-    folder = wire.settings().folder();
+    folder = context.settings().folder();
     file = folder.resolve(NAME);
     boolean empty = disk.end().max(disk.damage.lost()).equals(LogPosition.NONE);
     CopiedFolderCheck copies = new CopiedFolderCheck(folder);
-    if (unwitnessed && copies.isCopy() && !disk.roster().isOnly(wire.self())) {
+    if (unwitnessed && copies.isCopy() && !disk.roster().isOnly(context.self())) {
       LOG.warn("{} is a copy, which may be old, so it counts as empty until it catches up", folder);
       set();
     } else if (empty && !mayFound && !Files.exists(folder.resolve(NEWCOMER))) {

@@ -21,7 +21,7 @@ final class DiskMaintenance {
   /** RocksDB refuses all writes after some errors, until it is opened again. */
   private static final int FAILED_SNAPSHOTS_BEFORE_REOPEN = 3;
 
-  private final ReplicaContext wire;
+  private final ReplicaContext context;
   private final ReplicaStorage disk;
   private final Consumer<Exception> reopen;
   private final Scrubber scrubber;
@@ -35,14 +35,14 @@ final class DiskMaintenance {
   private String problem = "";
   private long nextRoundMs;
 
-  DiskMaintenance(ReplicaContext wire, ReplicaStorage disk, Consumer<Exception> reopen) {
-    this.wire = wire;
+  DiskMaintenance(ReplicaContext context, ReplicaStorage disk, Consumer<Exception> reopen) {
+    this.context = context;
     this.disk = disk;
     this.reopen = reopen;
-    scrubber = new Scrubber(wire, disk);
-    poll = new StatusPoll(wire);
-    lookout = new StatusPoll(wire);
-    nextRoundMs = wire.nowMs();
+    scrubber = new Scrubber(context, disk);
+    poll = new StatusPoll(context);
+    lookout = new StatusPoll(context);
+    nextRoundMs = context.nowMs();
   }
 
   /** Whether all the other members have answered that they are caught up and undamaged. */
@@ -65,11 +65,11 @@ final class DiskMaintenance {
     if (member.caughtUp()) {
       scrubber.tick();
     }
-    if (wire.nowMs() < nextRoundMs) {
+    if (context.nowMs() < nextRoundMs) {
       saveSightings();
       return;
     }
-    nextRoundMs = wire.nowMs() + ROUND_MS;
+    nextRoundMs = context.nowMs() + ROUND_MS;
     markLog(committed(member));
     if (member.caughtUp()) {
       // Until then its log may yet come from another history than the one that it would sight.
@@ -122,7 +122,7 @@ final class DiskMaintenance {
   }
 
   private void reopenIfSpared(AdmittedReplica member, Set<Address> members, IOException cause) {
-    boolean spared = canSpare(wire.self(), members, poll.answers());
+    boolean spared = canSpare(context.self(), members, poll.answers());
     poll.close();
     if (!spared) {
       poll.ask(members);
@@ -147,7 +147,7 @@ final class DiskMaintenance {
   /** A copy of a disk passes for sound until a later sighting is saved, so none awaits a round. */
   private void saveSightings() {
     if (marking.isDone() && marking.join().isEmpty() && !disk.sightings.areSaved()) {
-      marking = CompletableFuture.supplyAsync(disk::saveSightings, wire.background());
+      marking = CompletableFuture.supplyAsync(disk::saveSightings, context.background());
     }
   }
 
@@ -161,7 +161,7 @@ final class DiskMaintenance {
         || !marked.equals(disk.log.last())
         || !disk.sightings.areSaved()) {
       marked = disk.log.last();
-      marking = CompletableFuture.supplyAsync(() -> disk.markLog(committed), wire.background());
+      marking = CompletableFuture.supplyAsync(() -> disk.markLog(committed), context.background());
     }
   }
 }

@@ -30,7 +30,7 @@ final class GuardedReplica implements Replica, ReplicaRun.Owner {
   private static final int GONE_LIFETIME_MS = 60_000;
 
   private final CheckedLoop loop;
-  private final ReplicaContext wire;
+  private final ReplicaContext context;
   private final MultiRegionGuard spread;
   private final ReopenPolicy policy = new ReopenPolicy();
   private final ReplicatedStateMachine.Opener opener;
@@ -60,34 +60,35 @@ final class GuardedReplica implements Replica, ReplicaRun.Owner {
 
   GuardedReplica(ReplicaContext shared, ReplicatedStateMachine.Opener opener, boolean guarded) {
     loop = new CheckedLoop(shared.loop(), this::halt);
-    wire = shared.on(loop);
-    spread = new MultiRegionGuard(wire, this, () -> run);
+    context = shared.on(loop);
+    spread = new MultiRegionGuard(context, this, () -> run);
     this.opener = opener;
     this.guarded = guarded;
-    jraftId = wire.raft().register(wire.settings().name(), wire.loop(), wire.background());
-    mayFound = wire.settings().founding();
-    reopenMs = wire.nowMs();
+    jraftId =
+        context.raft().register(context.settings().name(), context.loop(), context.background());
+    mayFound = context.settings().founding();
+    reopenMs = context.nowMs();
   }
 
   /** Runs now, and again every tick until the replica has stopped. */
   void tick() {
     if (stopping && !awaitsSuccessor()) {
       // One tick more, for a successor heard of in this very turn has yet to reach the listeners.
-      stopByMs = Math.min(stopByMs, wire.nowMs() + 1);
+      stopByMs = Math.min(stopByMs, context.nowMs() + 1);
     }
-    if (stopping && wire.nowMs() >= stopByMs) {
+    if (stopping && context.nowMs() >= stopByMs) {
       closeRun(true);
       health = new ReplicaHealth(Phase.STOPPED, 0, 0, 0, 0, "stopped");
-      var _ = lastRunClosed.whenComplete((_, _) -> wire.loop().execute(this::handOver));
+      var _ = lastRunClosed.whenComplete((_, _) -> context.loop().execute(this::handOver));
       return;
     }
-    wire.loop().scheduleMs(wire.tickMs(), this::tick);
+    context.loop().scheduleMs(context.tickMs(), this::tick);
     if (stopping && leads()) {
       transferLeadership(null); // Again, in case nobody was ready.
     }
-    if (run == null && !policy.halted() && lastRunClosed.isDone() && wire.nowMs() >= reopenMs) {
-      reopenMs = wire.nowMs() + REOPEN_GAP_MS;
-      run = new ReplicaRun(jraftId, wire, this, guarded);
+    if (run == null && !policy.halted() && lastRunClosed.isDone() && context.nowMs() >= reopenMs) {
+      reopenMs = context.nowMs() + REOPEN_GAP_MS;
+      run = new ReplicaRun(jraftId, context, this, guarded);
       run.open(opener, policy.doubt(), mayFound);
     }
     if (run != null) {
@@ -99,7 +100,7 @@ final class GuardedReplica implements Replica, ReplicaRun.Owner {
     policy.observe(
         run != null && run.hasOpened(),
         member != null && member.caughtUp() && member.failedSnapshots() == 0,
-        wire.nowMs());
+        context.nowMs());
     // While it keeps failing, the cause says more than that it is being opened again.
     publish(run != null && (run.hasOpened() || !policy.failing()) ? run.health() : health);
   }
@@ -107,12 +108,12 @@ final class GuardedReplica implements Replica, ReplicaRun.Owner {
   /** Leaves the record with members, since the next run may be on another machine. */
   private void handOver() {
     if (lastRoster.isKnown()
-        && (!lastRoster.everyone().contains(wire.self())
-            || !lastRoster.hasMajority(it -> !it.equals(wire.self())))) {
-      wire.recorder().erase();
+        && (!lastRoster.everyone().contains(context.self())
+            || !lastRoster.hasMajority(it -> !it.equals(context.self())))) {
+      context.recorder().erase();
     }
-    if (wire.recorder().hasBegun() && wire.recorder().read() instanceof RunRecord record) {
-      handover = new RunHandover(wire, lastRoster, record, this::finishStop);
+    if (context.recorder().hasBegun() && context.recorder().read() instanceof RunRecord record) {
+      handover = new RunHandover(context, lastRoster, record, this::finishStop);
       handover.tick();
     } else {
       finishStop();
@@ -120,13 +121,13 @@ final class GuardedReplica implements Replica, ReplicaRun.Owner {
   }
 
   private void finishStop() {
-    wire.recorder().close();
+    context.recorder().close();
     stopped.complete(null);
   }
 
   private void publish(ReplicaHealth now) {
     String problem = run == null || run.problem().isEmpty() ? policy.problem() : run.problem();
-    health = now.with(wire.counters().health(policy.failing(), problem), view.members());
+    health = now.with(context.counters().health(policy.failing(), problem), view.members());
   }
 
   void receive(RaftEnvelope envelope) {
@@ -134,18 +135,18 @@ final class GuardedReplica implements Replica, ReplicaRun.Owner {
       return;
     }
     Supplier<GroupMembers> roster = () -> run == null ? GroupMembers.UNKNOWN : run.roster();
-    if (wire.occupants().hear(envelope, roster) && run instanceof ReplicaRun outnumbered) {
+    if (context.occupants().hear(envelope, roster) && run instanceof ReplicaRun outnumbered) {
       loop.run(outnumbered::renumbered);
     }
     if (envelope.kind() == RaftEnvelope.Kind.REPLACED) {
       return;
     }
-    if (wire.occupants().isReplaced(envelope.sender(), envelope.stamp())) {
-      wire.send(envelope.replyTo(), RaftEnvelope.Kind.REPLACED, 0, _ -> {});
+    if (context.occupants().isReplaced(envelope.sender(), envelope.stamp())) {
+      context.send(envelope.replyTo(), RaftEnvelope.Kind.REPLACED, 0, _ -> {});
       return;
     }
     if (envelope.kind() == RaftEnvelope.Kind.RECORD_OFFER) {
-      RunHandover.answer(wire, envelope, !stopping && member() != null);
+      RunHandover.answer(context, envelope, !stopping && member() != null);
       return;
     }
     if (envelope.kind() == RaftEnvelope.Kind.RECORD_TAKEN && handover != null) {
@@ -156,7 +157,8 @@ final class GuardedReplica implements Replica, ReplicaRun.Owner {
     // A log of another history is about to be kept aside, and no guard may take it for the best.
     boolean tells = !open && policy.doubt().compareTo(ReplicaStorage.Doubt.DIVERGED) < 0;
     if (tells && lastStanding != null && envelope.kind() == RaftEnvelope.Kind.QUESTION) {
-      wire.send(envelope.replyTo(), RaftEnvelope.Kind.ANSWER, envelope.id(), lastStanding::write);
+      context.send(
+          envelope.replyTo(), RaftEnvelope.Kind.ANSWER, envelope.id(), lastStanding::write);
     } else if (run instanceof ReplicaRun current) {
       loop.run(() -> current.receive(envelope));
     }
@@ -188,7 +190,7 @@ final class GuardedReplica implements Replica, ReplicaRun.Owner {
     }
     if (!now.equals(view)) {
       view = now;
-      listeners.forEach(wire.loop()::execute);
+      listeners.forEach(context.loop()::execute);
     }
   }
 
@@ -201,18 +203,18 @@ final class GuardedReplica implements Replica, ReplicaRun.Owner {
       }
     }
     if (!cause.toString().equals(policy.problem())) {
-      LOG.error("Group {} failed on this node, and will reopen", wire.settings().name(), cause);
+      LOG.error("Group {} failed on this node, and will reopen", context.settings().name(), cause);
     }
-    wire.counters().failures.increment();
+    context.counters().failures.increment();
     if (newDoubt != ReplicaStorage.Doubt.NONE) {
-      wire.counters().rebuilds.increment();
+      context.counters().rebuilds.increment();
     }
     ReplicaStorage.Doubt doubt = newDoubt;
     if (doubt == ReplicaStorage.Doubt.DIVERGED && spread.wasMissedBy(failed)) {
       doubt = ReplicaStorage.Doubt.RAN_APART;
-      wire.owner().ranApart();
+      context.owner().ranApart();
     }
-    policy.failed(cause.toString(), doubt, failed.hasOpened(), wire.nowMs());
+    policy.failed(cause.toString(), doubt, failed.hasOpened(), context.nowMs());
     standBy(true);
     publish(
         new ReplicaHealth(
@@ -225,9 +227,9 @@ final class GuardedReplica implements Replica, ReplicaRun.Owner {
       return;
     }
     LOG.error(
-        "Group {} broke an invariant, and stops on this node", wire.settings().name(), broken);
-    wire.counters().failures.increment();
-    wire.counters().failedChecks.increment();
+        "Group {} broke an invariant, and stops on this node", context.settings().name(), broken);
+    context.counters().failures.increment();
+    context.counters().failedChecks.increment();
     policy.halt(
         "stopped, because "
             + broken.getMessage()
@@ -243,7 +245,7 @@ final class GuardedReplica implements Replica, ReplicaRun.Owner {
     if (last != null && lastStanding == null) {
       lastRunClosed =
           lastRunClosed
-              .thenApplyAsync(_ -> last.lastStanding(trustMemory), wire.background())
+              .thenApplyAsync(_ -> last.lastStanding(trustMemory), context.background())
               .thenAcceptAsync(standing -> lastStanding = standing, loop::execute);
     }
   }
@@ -293,7 +295,7 @@ final class GuardedReplica implements Replica, ReplicaRun.Owner {
     AdmittedReplica member = member();
     ReplicaResult refusal =
         new ReplicaResult.Refused(reason, member == null ? null : member.elections.leader());
-    wire.loop().execute(() -> callback.accept(refusal));
+    context.loop().execute(() -> callback.accept(refusal));
   }
 
   private @Nullable AdmittedReplica member() {
@@ -315,13 +317,13 @@ final class GuardedReplica implements Replica, ReplicaRun.Owner {
   @Override
   public void declareGone(Address member) {
     LOG.warn(
-        "By an operator's word, group {} does not wait for {}", wire.settings().name(), member);
-    goneUntilMs.put(member, wire.nowMs() + GONE_LIFETIME_MS);
+        "By an operator's word, group {} does not wait for {}", context.settings().name(), member);
+    goneUntilMs.put(member, context.nowMs() + GONE_LIFETIME_MS);
   }
 
   @Override
   public List<Address> declaredGone() {
-    goneUntilMs.values().removeIf(untilMs -> wire.nowMs() >= untilMs);
+    goneUntilMs.values().removeIf(untilMs -> context.nowMs() >= untilMs);
     return List.copyOf(goneUntilMs.keySet());
   }
 
@@ -334,7 +336,8 @@ final class GuardedReplica implements Replica, ReplicaRun.Owner {
   public void reportCorrupt(String problem) {
     ReplicaRun suspect = run;
     // In a later turn: the caller may be inside one of this run's callbacks.
-    wire.loop()
+    context
+        .loop()
         .execute(
             () -> {
               if (suspect != null && suspect.equals(run)) {
@@ -345,7 +348,7 @@ final class GuardedReplica implements Replica, ReplicaRun.Owner {
 
   @Override
   public CompletableFuture<Void> awaitSpared(long limitMs) {
-    return SafeToStopCheck.await(wire, () -> run, wire.nowMs() + limitMs);
+    return SafeToStopCheck.await(context, () -> run, context.nowMs() + limitMs);
   }
 
   @Override
@@ -354,7 +357,7 @@ final class GuardedReplica implements Replica, ReplicaRun.Owner {
       stopping = true;
       AdmittedReplica member = member();
       boolean leads = member != null && member.engine.holdsOffice() && view.members().size() > 1;
-      stopByMs = wire.nowMs() + (leads ? 5L * wire.timeoutMs() : 0);
+      stopByMs = context.nowMs() + (leads ? 5L * context.timeoutMs() : 0);
       transferLeadership(null);
     }
     return stopped;
@@ -366,7 +369,7 @@ final class GuardedReplica implements Replica, ReplicaRun.Owner {
     return member != null
         && (member.engine.holdsOffice()
             || (member.leadership.hasHandedOver()
-                && (leader() == null || wire.self().equals(leader()))));
+                && (leader() == null || context.self().equals(leader()))));
   }
 
   CompletableFuture<Void> stopped() {

@@ -26,7 +26,7 @@ final class LeaderOperations {
   /** Members note what they have applied once a second, in which a busy group writes far fewer. */
   private static final int APPLIED_SOON_ENTRIES = 4096;
 
-  private final ReplicaContext wire;
+  private final ReplicaContext context;
   private final ReplicaStorage disk;
   private final RaftEngine engine;
   private final StatusPoll successors;
@@ -38,11 +38,11 @@ final class LeaderOperations {
   private int slowTicks;
   private boolean handedOver;
 
-  LeaderOperations(ReplicaContext wire, ReplicaStorage disk, RaftEngine engine) {
-    this.wire = wire;
+  LeaderOperations(ReplicaContext context, ReplicaStorage disk, RaftEngine engine) {
+    this.context = context;
     this.disk = disk;
     this.engine = engine;
-    successors = new StatusPoll(wire);
+    successors = new StatusPoll(context);
   }
 
   /**
@@ -64,14 +64,16 @@ final class LeaderOperations {
     if (changeCallback != null || members.isEmpty()) {
       String reason =
           members.isEmpty() ? "a group needs a member" : "another change of members is under way";
-      wire.loop().execute(() -> callback.accept(new ReplicaResult.Refused(reason, wire.self())));
+      context
+          .loop()
+          .execute(() -> callback.accept(new ReplicaResult.Refused(reason, context.self())));
       return;
     }
     changeCallback = callback;
     formerMembers = engine.members();
     engine.node.changePeers(
         PeerIds.configuration(members.stream().distinct().toList()),
-        status -> wire.loop().execute(() -> endChange(outcome(status))));
+        status -> context.loop().execute(() -> endChange(outcome(status))));
   }
 
   private ReplicaResult outcome(Status status) {
@@ -80,7 +82,7 @@ final class LeaderOperations {
     }
     RaftError error = status.getRaftError();
     return error == RaftError.ECATCHUP || error == RaftError.EBUSY
-        ? new ReplicaResult.Refused(status.toString(), wire.self())
+        ? new ReplicaResult.Refused(status.toString(), context.self())
         : new ReplicaResult.InDoubt(status.toString(), null);
   }
 
@@ -98,7 +100,7 @@ final class LeaderOperations {
   void handOverTo(Address successor) {
     Status status = engine.node.transferLeadershipTo(PeerIds.peer(successor));
     handedOver |= status.isOk();
-    LOG.info("Handing group {} over to {}: {}", wire.settings().name(), successor, status);
+    LOG.info("Handing group {} over to {}: {}", context.settings().name(), successor, status);
   }
 
   /**
@@ -131,7 +133,7 @@ final class LeaderOperations {
       slowTicks = 0;
       return;
     }
-    if (successors.isOpen() && wire.nowMs() - successors.openedMs() >= 2L * wire.tickMs()) {
+    if (successors.isOpen() && context.nowMs() - successors.openedMs() >= 2L * context.tickMs()) {
       choose();
     }
     // Followers commit without the leader's disk, but what it has not written piles up in memory.
@@ -161,6 +163,8 @@ final class LeaderOperations {
   }
 
   void close() {
-    wire.loop().execute(() -> endChange(new ReplicaResult.InDoubt("the replica has closed", null)));
+    context
+        .loop()
+        .execute(() -> endChange(new ReplicaResult.InDoubt("the replica has closed", null)));
   }
 }

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Drives the {@link ReplicatedStateMachine} on JRaft's apply thread. */
 final class LogApplier extends StateMachineAdapter {
-  private final ReplicaContext wire;
+  private final ReplicaContext context;
   private final ReplicaStorage disk;
   private final Consumer<Exception> onFailure;
   private final Runnable onProgress;
@@ -44,11 +44,11 @@ final class LogApplier extends StateMachineAdapter {
    * @param onProgress run on the loop after proposals are answered or the leader changes
    */
   LogApplier(
-      ReplicaContext wire,
+      ReplicaContext context,
       ReplicaStorage disk,
       Consumer<Exception> onFailure,
       Runnable onProgress) {
-    this.wire = wire;
+    this.context = context;
     this.disk = disk;
     this.onFailure = onFailure;
     this.onProgress = onProgress;
@@ -104,7 +104,8 @@ final class LogApplier extends StateMachineAdapter {
     appliedIndex = index;
     disk.log.noteApplied(new LogPosition(term, index));
     if (!answered.isEmpty()) {
-      wire.loop()
+      context
+          .loop()
           .execute(
               () -> {
                 answered.forEach(Proposal::report);
@@ -117,7 +118,8 @@ final class LogApplier extends StateMachineAdapter {
   public void onSnapshotSave(SnapshotWriter writer, Closure done) {
     long index = writer.getCurrentMeta().getLastIncludedIndex();
     boolean replaying = index < machineIndex;
-    wire.background()
+    context
+        .background()
         .execute(
             () -> {
               Status status = Status.OK();
@@ -131,7 +133,7 @@ final class LogApplier extends StateMachineAdapter {
                         folder,
                         disk.snapshot(),
                         disk.repair,
-                        wire.background());
+                        context.background());
               } catch (CancellationException e) {
                 status = new Status(RaftError.EBUSY, "%s", e.getMessage());
               } catch (IOException | RuntimeException e) {
@@ -185,21 +187,21 @@ final class LogApplier extends StateMachineAdapter {
   @Override
   public void onLeaderStart(long term) {
     leaderTerm = term;
-    wire.loop().execute(onProgress);
+    context.loop().execute(onProgress);
   }
 
   @Override
   public void onLeaderStop(Status status) {
-    wire.loop().execute(onProgress);
+    context.loop().execute(onProgress);
   }
 
   @Override
-  public void onStartFollowing(LeaderChangeContext context) {
-    wire.loop().execute(onProgress);
+  public void onStartFollowing(LeaderChangeContext change) {
+    context.loop().execute(onProgress);
   }
 
   @Override
-  public void onStopFollowing(LeaderChangeContext context) {}
+  public void onStopFollowing(LeaderChangeContext change) {}
 
   @Override
   public void onConfigurationCommitted(Configuration members) {}

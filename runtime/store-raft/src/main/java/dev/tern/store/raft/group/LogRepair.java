@@ -27,7 +27,7 @@ final class LogRepair {
 
   private static final Logger LOG = LoggerFactory.getLogger(LogRepair.class);
 
-  private final ReplicaContext wire;
+  private final ReplicaContext context;
   private final ReplicaStorage disk;
   private final StatusPoll poll;
 
@@ -41,8 +41,8 @@ final class LogRepair {
   private long nextAskMs = Long.MIN_VALUE;
   private int searches;
 
-  LogRepair(ReplicaContext wire, ReplicaStorage disk, StatusPoll poll) {
-    this.wire = wire;
+  LogRepair(ReplicaContext context, ReplicaStorage disk, StatusPoll poll) {
+    this.context = context;
     this.disk = disk;
     this.poll = poll;
   }
@@ -62,12 +62,12 @@ final class LogRepair {
         Stream.concat(
             poll.occupants(members).stream().filter(it -> mayHaveMore(it.address())),
             members.stream()
-                .filter(wire.self()::equals)
-                .map(it -> new Occupant(it, wire.occupants().own())));
+                .filter(context.self()::equals)
+                .map(it -> new Occupant(it, context.occupants().own())));
     finishedAt = sources.allMatch(it -> misses.containsValue(new Miss(it, end))) ? end : null;
-    if (wire.nowMs() >= nextAskMs) {
-      nextAskMs = wire.nowMs() + wire.timeoutMs();
-      members.forEach(member -> wire.send(member, Kind.SALVAGE, 0, end::write));
+    if (context.nowMs() >= nextAskMs) {
+      nextAskMs = context.nowMs() + context.timeoutMs();
+      members.forEach(member -> context.send(member, Kind.SALVAGE, 0, end::write));
     }
   }
 
@@ -95,11 +95,12 @@ final class LogRepair {
       return; // It will ask again.
     }
     searches++;
-    wire.background()
+    context
+        .background()
         .execute(
             () -> {
               byte[] found = search(end);
-              wire.loop().execute(() -> reply(asker, end, found));
+              context.loop().execute(() -> reply(asker, end, found));
             });
   }
 
@@ -107,14 +108,14 @@ final class LogRepair {
     try {
       return disk.salvage(end);
     } catch (IOException | RuntimeException e) {
-      LOG.warn("Could not search group {} for what follows {}", wire.settings().name(), end, e);
+      LOG.warn("Could not search group {} for what follows {}", context.settings().name(), end, e);
       return new byte[0];
     }
   }
 
   private void reply(Peer asker, LogPosition end, byte[] found) {
     searches--;
-    wire.send(
+    context.send(
         asker,
         Kind.SALVAGED,
         0,

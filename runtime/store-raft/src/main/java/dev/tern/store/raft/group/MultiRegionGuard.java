@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * that leaves its members, and tells them in turn. Use it on the loop.
  */
 final class MultiRegionGuard {
-  private final ReplicaContext wire;
+  private final ReplicaContext context;
   private final ReplicaRun.Owner owner;
   private final Supplier<@Nullable ReplicaRun> current;
 
@@ -31,24 +31,24 @@ final class MultiRegionGuard {
   private @Nullable Address abroad;
 
   MultiRegionGuard(
-      ReplicaContext wire, ReplicaRun.Owner owner, Supplier<@Nullable ReplicaRun> current) {
-    this.wire = wire;
+      ReplicaContext context, ReplicaRun.Owner owner, Supplier<@Nullable ReplicaRun> current) {
+    this.context = context;
     this.owner = owner;
     this.current = current;
   }
 
   /** Whether a group that may spread has all these members in this replica's region. */
-  static boolean isHomebound(ReplicaContext wire, GroupMembers roster) {
-    return wire.settings().isWideArea()
-        && roster.everyone().stream().allMatch(it -> it.region().equals(wire.self().region()));
+  static boolean isHomebound(ReplicaContext context, GroupMembers roster) {
+    return context.settings().isWideArea()
+        && roster.everyone().stream().allMatch(it -> it.region().equals(context.self().region()));
   }
 
   /** Whether the message has been dealt with, and must reach nothing else. */
   boolean intercepts(RaftEnvelope message) {
-    if (!message.sender().region().equals(wire.self().region())) {
+    if (!message.sender().region().equals(context.self().region())) {
       abroad = message.sender();
     }
-    if (wire.settings().isWideArea()) {
+    if (context.settings().isWideArea()) {
       review();
     }
     if (message.kind() == Kind.OUTGROWN) {
@@ -57,12 +57,12 @@ final class MultiRegionGuard {
     }
     boolean asks = message.kind() == Kind.PROBE;
     if ((asks || message.stamp().homebound()) && known instanceof ReplicaHistory since) {
-      wire.send(message.replyTo(), Kind.OUTGROWN, 0, since::write);
+      context.send(message.replyTo(), Kind.OUTGROWN, 0, since::write);
       return true;
     }
     if (message.stamp().homebound() && !asks && abroad != null && hasNoMembers()) {
       // It has been emptied, and may be all that links the sender with the true group.
-      wire.send(abroad, Kind.PROBE, 0, _ -> {});
+      context.send(abroad, Kind.PROBE, 0, _ -> {});
     }
     return asks;
   }
@@ -75,8 +75,8 @@ final class MultiRegionGuard {
 
   /** A second group that has no member in common with the true one would never hear from it. */
   void probe(List<Address> members) {
-    if (wire.occupants().isHomebound()) {
-      members.forEach(it -> wire.send(it, Kind.PROBE, 0, _ -> {}));
+    if (context.occupants().isHomebound()) {
+      members.forEach(it -> context.send(it, Kind.PROBE, 0, _ -> {}));
     }
   }
 
@@ -85,7 +85,7 @@ final class MultiRegionGuard {
     return (known != null || abroad != null)
         && run.disk() instanceof ReplicaStorage disk
         && disk.roster().isKnown()
-        && isHomebound(wire, disk.roster());
+        && isHomebound(context, disk.roster());
   }
 
   /** Compares what is known with the disk, as that is now. */
@@ -95,7 +95,7 @@ final class MultiRegionGuard {
       return;
     }
     if (spansRegions(disk.roster())) {
-      wire.occupants().leaveHome();
+      context.occupants().leaveHome();
       ReplicaHistory own = ReplicaHistory.of(disk);
       LogPosition committed = own.committed();
       if (committed.index() >= disk.log.rosterIndex() && committed.index() > 0) {
@@ -110,20 +110,20 @@ final class MultiRegionGuard {
         known = null;
         vouchFor(run);
       } else if (own.end().reaches(since.end()) || since.wouldUndo(own, since.end().term())) {
-        wire.occupants().startOver();
+        context.occupants().startOver();
         owner.failed(run, LogDiverged.fromOtherRegions(own.end()), ReplicaStorage.Doubt.DIVERGED);
       }
     } else if (run.member() == null
         && !run.equals(vouchedFor)
-        && isHomebound(wire, disk.roster())) {
+        && isHomebound(context, disk.roster())) {
       // The true members may be asking too, and their guard would trust the furthest log.
-      wire.occupants().stayHome();
+      context.occupants().stayHome();
     }
   }
 
   private void vouchFor(ReplicaRun run) {
     vouchedFor = run;
-    wire.occupants().leaveHome();
+    context.occupants().leaveHome();
   }
 
   private void told(ReplicaHistory since, @Nullable ReplicaRun run) {
@@ -136,9 +136,9 @@ final class MultiRegionGuard {
       known = since;
     }
     review();
-    if (wire.occupants().isHomebound() && (news || !followsNeighbour(run))) {
+    if (context.occupants().isHomebound() && (news || !followsNeighbour(run))) {
       // It may only have fallen behind, which the guard will tell.
-      wire.occupants().startOver();
+      context.occupants().startOver();
       if (run != null) {
         String cause = "the group has gained members in other regions, unknown to this replica";
         owner.failed(run, new IOException(cause), ReplicaStorage.Doubt.NONE);
@@ -151,8 +151,8 @@ final class MultiRegionGuard {
     return run != null
         && run.member() instanceof AdmittedReplica member
         && member.elections.leader() instanceof Address leader
-        && !leader.equals(wire.self())
-        && leader.region().equals(wire.self().region());
+        && !leader.equals(context.self())
+        && leader.region().equals(context.self().region());
   }
 
   /**

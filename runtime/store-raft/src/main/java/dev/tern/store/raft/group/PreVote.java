@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
 final class PreVote {
   private static final Logger LOG = LoggerFactory.getLogger(PreVote.class);
 
-  private final ReplicaContext wire;
+  private final ReplicaContext context;
   private final ReplicaStorage disk;
   private final RaftEngine engine;
   private final RejoinProtocol admission;
@@ -36,7 +36,7 @@ final class PreVote {
   private int stepsUnderWay;
 
   PreVote(
-      ReplicaContext wire,
+      ReplicaContext context,
       ReplicaStorage disk,
       RaftEngine engine,
       RejoinProtocol admission,
@@ -45,18 +45,18 @@ final class PreVote {
       LongPredicate mayEnterTerm) {
     this.mayEnterTerm = mayEnterTerm;
     this.patience = patience;
-    this.wire = wire;
+    this.context = context;
     this.disk = disk;
     this.engine = engine;
     this.admission = admission;
-    poll = new StatusPoll(wire);
-    ledMs = nextGreetingMs = wire.nowMs();
-    quietUntilMs = ledMs + (leaderExpected ? wire.timeoutMs() : 0);
+    poll = new StatusPoll(context);
+    ledMs = nextGreetingMs = context.nowMs();
+    quietUntilMs = ledMs + (leaderExpected ? context.timeoutMs() : 0);
   }
 
   @Nullable Address leader() {
     if (engine.holdsOffice()) {
-      return wire.self();
+      return context.self();
     }
     return leaderTerm == disk.ballot.getTerm() ? leader : null;
   }
@@ -66,13 +66,13 @@ final class PreVote {
       return;
     }
     if (term == leaderTerm) {
-      patience.noteDelay(wire.nowMs() - ledMs - 2L * wire.tickMs());
+      patience.noteDelay(context.nowMs() - ledMs - 2L * context.tickMs());
     }
-    ledMs = wire.nowMs();
+    ledMs = context.nowMs();
     if (term != leaderTerm || ledMs >= nextGreetingMs) {
       // Only a connection that this end dialled gives a hint when it breaks, so keep one open.
-      wire.send(sender, Kind.CONFIRMED, 0, out -> out.writeVarLong(term));
-      nextGreetingMs = ledMs + 2L * wire.timeoutMs();
+      context.send(sender, Kind.CONFIRMED, 0, out -> out.writeVarLong(term));
+      nextGreetingMs = ledMs + 2L * context.timeoutMs();
     }
     favourite = null;
     leader = sender;
@@ -89,42 +89,42 @@ final class PreVote {
   }
 
   private int timeoutMs() {
-    return wire.timeoutMs() + patience.extraMs();
+    return context.timeoutMs() + patience.extraMs();
   }
 
   void disconnected(Address peer) {
     if (peer.equals(leader)) {
-      quietUntilMs = wire.nowMs();
+      quietUntilMs = context.nowMs();
       canvassIfDue();
     }
   }
 
   void tick(long lateMs) {
     // The time for which this process stood still says nothing about the leader.
-    if (lateMs > wire.tickMs() && leader != null) {
+    if (lateMs > context.tickMs() && leader != null) {
       quietUntilMs =
           Math.max(
-              quietUntilMs, Math.min(ledMs + timeoutMs() + lateMs, wire.nowMs() + timeoutMs()));
+              quietUntilMs, Math.min(ledMs + timeoutMs() + lateMs, context.nowMs() + timeoutMs()));
     }
     canvassIfDue();
   }
 
   private void canvassIfDue() {
     if (engine.holdsOffice()) {
-      ledMs = wire.nowMs();
+      ledMs = context.nowMs();
       poll.close();
       return;
     }
-    if (wire.nowMs() < quietUntilMs) {
+    if (context.nowMs() < quietUntilMs) {
       return;
     }
     leader = null;
     GroupMembers roster = admission.roster();
-    if (isBusy() || !admission.isVoter() || !roster.everyone().contains(wire.self())) {
+    if (isBusy() || !admission.isVoter() || !roster.everyone().contains(context.self())) {
       poll.close();
       return;
     }
-    if (wire.nowMs() - poll.openedMs() > timeoutMs()) {
+    if (context.nowMs() - poll.openedMs() > timeoutMs()) {
       poll.close();
     }
     poll.canvass(roster.everyone(), disk.end());
@@ -144,13 +144,13 @@ final class PreVote {
             .roster()
             .hasMajority(
                 one ->
-                    one.equals(wire.self())
+                    one.equals(context.self())
                         || (answers.containsKey(one) && answers.get(one).supports()));
     if (supported && !engine.holdsOffice()) {
       long ownTerm = disk.ballot.getTerm();
       long highestTerm = answers.values().stream().mapToLong(ReplicaStatus::term).max().orElse(0);
       if (mayEnterTerm.test(Math.max(ownTerm, highestTerm))) {
-        step(wire.self(), () -> engine.stand(ownTerm, highestTerm));
+        step(context.self(), () -> engine.stand(ownTerm, highestTerm));
       }
     }
   }
@@ -164,13 +164,13 @@ final class PreVote {
     // for long: it may be unable to reach a majority.
     if (poll.isOpen()
         && log.equals(disk.end())
-        && wire.self().toString().compareTo(asker.toString()) < 0
-        && wire.nowMs() - ledMs < 3L * wire.timeoutMs()) {
+        && context.self().toString().compareTo(asker.toString()) < 0
+        && context.nowMs() - ledMs < 3L * context.timeoutMs()) {
       return false;
     }
     // Backing two at once would have the second depose the first. Nor is a promise renewed at each
     // asking, or one who cannot reach a majority would keep the field for ever.
-    long sinceMs = wire.nowMs() - favouredMs;
+    long sinceMs = context.nowMs() - favouredMs;
     if (asker.equals(favourite) && sinceMs < 3L * timeoutMs()) {
       return true;
     }
@@ -183,7 +183,7 @@ final class PreVote {
 
   private void favour(Address candidate) {
     favourite = candidate;
-    favouredMs = wire.nowMs();
+    favouredMs = context.nowMs();
     keepQuiet();
   }
 
@@ -191,17 +191,18 @@ final class PreVote {
   void step(Address candidate, Runnable blocking) {
     stepsUnderWay++;
     favour(candidate);
-    wire.background()
+    context
+        .background()
         .execute(
             () -> {
               try {
                 blocking.run();
-                wire.background().await(disk.ballot.saved());
+                context.background().await(disk.ballot.saved());
               } catch (RuntimeException e) {
                 LOG.warn(
-                    "An election in group {} was cut short: {}", wire.settings().name(), e + "");
+                    "An election in group {} was cut short: {}", context.settings().name(), e + "");
               } finally {
-                wire.loop().execute(() -> endStep(candidate));
+                context.loop().execute(() -> endStep(candidate));
               }
             });
   }
@@ -216,8 +217,8 @@ final class PreVote {
   }
 
   private void keepQuiet() {
-    long spellMs = wire.loop().random().nextInt(timeoutMs() / 2, timeoutMs());
-    quietUntilMs = Math.max(quietUntilMs, wire.nowMs() + spellMs);
+    long spellMs = context.loop().random().nextInt(timeoutMs() / 2, timeoutMs());
+    quietUntilMs = Math.max(quietUntilMs, context.nowMs() + spellMs);
     poll.close();
   }
 }

@@ -31,17 +31,17 @@ final class RaftEngine {
   private static final int HEARTBEAT_MS = 200;
 
   final RaftNode node;
-  private final ReplicaContext wire;
+  private final ReplicaContext context;
   private final ReplicaStorage disk;
   private final LogApplier applier;
   private final PeerId self;
 
-  RaftEngine(String id, ReplicaContext wire, ReplicaStorage disk, LogApplier applier) {
-    this.wire = wire;
+  RaftEngine(String id, ReplicaContext context, ReplicaStorage disk, LogApplier applier) {
+    this.context = context;
     this.disk = disk;
     this.applier = applier;
-    self = PeerIds.peer(wire.self());
-    node = wire.raft().newNode(id, self);
+    self = PeerIds.peer(context.self());
+    node = context.raft().newNode(id, self);
   }
 
   /** Blocks while the machine loads a snapshot, if it must. */
@@ -55,7 +55,7 @@ final class RaftEngine {
             patience::leaseMs);
     options.setRaftOptions(window);
     options.setFsm(applier);
-    options.setElectionTimeoutMs(wire.timeoutMs());
+    options.setElectionTimeoutMs(context.timeoutMs());
     options.setSnapshotUri(disk.snapshots.toString());
     options.setSnapshotIntervalSecs(0);
     options.setRpcProcessorThreadPoolSize(1);
@@ -65,7 +65,7 @@ final class RaftEngine {
     }
     tune(window);
     if (!node.init(options)) {
-      throw new IOException("JRaft did not start on " + wire.settings().folder());
+      throw new IOException("JRaft did not start on " + context.settings().folder());
     }
   }
 
@@ -74,14 +74,14 @@ final class RaftEngine {
     // The log and the wire carry a CRC32C each, which the processor computes. JRaft's CRC64 would
     // add a dozen passes in software over every entry; see journal/raft-log.md.
     options.setEnableLogEntryChecksum(false);
-    options.setElectionHeartbeatFactor(Math.max(2, wire.timeoutMs() / HEARTBEAT_MS));
+    options.setElectionHeartbeatFactor(Math.max(2, context.timeoutMs() / HEARTBEAT_MS));
     options.setMaxByteCountPerRpc(RaftRpcServer.SNAPSHOT_CHUNK_BYTES);
     options.setDisruptorBufferSize(QUEUE_SLOTS);
     options.setMaxAppendBufferSize(32 << 20);
     options.setMaxLogsInMemoryBytes(2 * Proposals.MAX_PENDING_BYTES);
     // A window of 10 MiB in a region fits the transport's queue; distant members need a wider one.
     options.setMaxBodySize(AppendWindow.BODY_BYTES);
-    options.setMaxReplicatorInflightMsgs(Math.clamp(wire.timeoutMs() / 10, 40, 100));
+    options.setMaxReplicatorInflightMsgs(Math.clamp(context.timeoutMs() / 10, 40, 100));
   }
 
   /** Whether JRaft takes this replica for the leader, though it may not be ready to serve. */
@@ -92,7 +92,7 @@ final class RaftEngine {
 
   /** The term in which this replica leads and may serve, or 0. */
   long servingTerm() {
-    return wire.coldStart().isPending() ? 0 : leadingTerm();
+    return context.coldStart().isPending() ? 0 : leadingTerm();
   }
 
   /** The term in which this replica leads and has applied all earlier terms, or 0. */

@@ -67,7 +67,7 @@ final class RaftRpcClient implements Courier {
 
   final FollowerProgress laggards;
   final CatchUpPacer pacer;
-  private final ReplicaContext wire;
+  private final ReplicaContext context;
   private final ReplicaStorage disk;
   private final AdaptiveTimeout patience;
   private final ReadIndex barriers;
@@ -86,24 +86,25 @@ final class RaftRpcClient implements Courier {
   private boolean closed;
 
   RaftRpcClient(
-      ReplicaContext wire,
+      ReplicaContext context,
       ReplicaStorage disk,
       AdaptiveTimeout patience,
       ReadIndex barriers,
       Consumer<IOException> onFailure) {
     this.barriers = barriers;
     this.patience = patience;
-    this.wire = wire;
+    this.context = context;
     this.disk = disk;
     this.onFailure = onFailure;
-    nextId = wire.freshId();
-    laggards = new FollowerProgress(wire.self());
-    pacer = new CatchUpPacer(wire.loop());
+    nextId = context.freshId();
+    laggards = new FollowerProgress(context.self());
+    pacer = new CatchUpPacer(context.loop());
   }
 
   @Override
   public void call(Endpoint to, Message request, InvokeCallback callback) {
-    wire.loop()
+    context
+        .loop()
         .execute(() -> pace(addresses.computeIfAbsent(to, PeerIds::address), request, callback));
   }
 
@@ -141,20 +142,21 @@ final class RaftRpcClient implements Courier {
               announcedCommit = append.getCommittedIndex();
               pacer.committed();
             }
-            appendedMs.put(to, wire.nowMs());
+            appendedMs.put(to, context.nowMs());
             if (isFarBehind(append)) {
               farBehind.add(to);
             } else {
               farBehind.remove(to);
             }
-            int timeoutMs = append.getEntriesCount() == 0 ? wire.timeoutMs() : DISK_TIMEOUT_MS;
+            int timeoutMs = append.getEntriesCount() == 0 ? context.timeoutMs() : DISK_TIMEOUT_MS;
             InvokeCallback taker = withoutProbe(append, callback);
             yield open(to, Kind.APPEND, AppendEntriesResponse.parser(), taker, timeoutMs);
           }
           case RequestVoteRequest _ ->
               open(to, Kind.VOTE, RequestVoteResponse.parser(), callback, VOTE_LIFETIME_MS);
           case TimeoutNowRequest _ ->
-              open(to, Kind.TIMEOUT_NOW, TimeoutNowResponse.parser(), callback, wire.timeoutMs());
+              open(
+                  to, Kind.TIMEOUT_NOW, TimeoutNowResponse.parser(), callback, context.timeoutMs());
           case InstallSnapshotRequest _ ->
               open(
                   to,
@@ -193,7 +195,7 @@ final class RaftRpcClient implements Courier {
 
   private void send(Call call, Message request) {
     var body = disk.terms.bodyOf(request, call.id(), disk.end());
-    if (closed || !wire.send(call.to(), call.kind(), call.id(), body)) {
+    if (closed || !context.send(call.to(), call.kind(), call.id(), body)) {
       failAll(it -> it.id() == call.id(), "is unreachable");
     }
   }
@@ -210,11 +212,12 @@ final class RaftRpcClient implements Courier {
       failAll(it -> it.id() == call.id(), "must wait for the snapshot that is being taken");
       return;
     }
-    if (wire.nowMs() < verifiedUntilMs) {
+    if (context.nowMs() < verifiedUntilMs) {
       repeat(call, install);
       return;
     }
-    wire.background()
+    context
+        .background()
         .execute(
             () -> {
               Path folder =
@@ -223,13 +226,14 @@ final class RaftRpcClient implements Courier {
                 disk.repair.verify(folder);
               } catch (IOException e) {
                 // Unless the call has ended, and let go of a snapshot that has since been deleted.
-                wire.loop().execute(() -> ifPending(call, () -> onFailure.accept(e)));
+                context.loop().execute(() -> ifPending(call, () -> onFailure.accept(e)));
                 return;
               }
-              wire.loop()
+              context
+                  .loop()
                   .execute(
                       () -> {
-                        verifiedUntilMs = wire.nowMs() + VERIFY_GAP_MS;
+                        verifiedUntilMs = context.nowMs() + VERIFY_GAP_MS;
                         repeat(call, install);
                       });
             });
@@ -242,7 +246,7 @@ final class RaftRpcClient implements Courier {
     ifPending(
         call,
         () -> {
-          wire.loop().scheduleMs(wire.timeoutMs(), () -> repeat(call, install));
+          context.loop().scheduleMs(context.timeoutMs(), () -> repeat(call, install));
           long snapshotIndex = install.getMeta().getLastIncludedIndex();
           laggards.fetching(call.to(), snapshotIndex, announcedCommit);
           if (answers(call.to())) {
@@ -253,7 +257,7 @@ final class RaftRpcClient implements Courier {
   }
 
   private void noteWanted() {
-    wantedUntilMs = wire.nowMs() + (long) WANTED_TIMEOUTS * wire.timeoutMs();
+    wantedUntilMs = context.nowMs() + (long) WANTED_TIMEOUTS * context.timeoutMs();
   }
 
   /** Says whether this replica is taking a snapshot. */
@@ -270,12 +274,12 @@ final class RaftRpcClient implements Courier {
   private Call open(
       Address to, Kind kind, Parser<?> parser, InvokeCallback callback, int timeoutMs) {
     return new Call(
-        nextId++, to, kind, parser, callback, wire.nowMs() + timeoutMs, barriers.round());
+        nextId++, to, kind, parser, callback, context.nowMs() + timeoutMs, barriers.round());
   }
 
   /** Those of the members, other than this one, to whom JRaft has sent nothing of late. */
   List<Address> neglected(Collection<Address> members) {
-    long sinceMs = wire.nowMs() - wire.tickMs();
+    long sinceMs = context.nowMs() - context.tickMs();
     return members.stream()
         .filter(it -> appendedMs.getOrDefault(it, Long.MAX_VALUE) < sinceMs)
         .toList();
@@ -283,7 +287,7 @@ final class RaftRpcClient implements Courier {
 
   /** Whether a follower that still answers is fetching the snapshot, or is about to. */
   boolean isSendingSnapshot() {
-    return wire.nowMs() < wantedUntilMs
+    return context.nowMs() < wantedUntilMs
         || heardMs.keySet().stream().anyMatch(it -> isInstalling(it) && answers(it));
   }
 
@@ -304,12 +308,12 @@ final class RaftRpcClient implements Courier {
 
   /** Notes a sign of life that is no answer to JRaft, whose heartbeats may have stopped. */
   void heardFrom(Address member) {
-    heardMs.put(member, wire.nowMs());
+    heardMs.put(member, context.nowMs());
   }
 
   private boolean answers(Address member) {
     Long heard = heardMs.get(member);
-    return heard != null && wire.nowMs() - heard <= wire.timeoutMs();
+    return heard != null && context.nowMs() - heard <= context.timeoutMs();
   }
 
   /** The highest index that any follower has been told is committed. */
@@ -329,7 +333,7 @@ final class RaftRpcClient implements Courier {
     Object response = Protobufs.parse(parser, envelope.body());
     pending.remove(call.id());
     if (envelope.kind() == Kind.RESPONSE) {
-      heardMs.put(call.to(), wire.nowMs());
+      heardMs.put(call.to(), context.nowMs());
     }
     Runnable complete = () -> call.callback().complete(response, null);
     if (call.kind() == Kind.APPEND) {
@@ -345,21 +349,21 @@ final class RaftRpcClient implements Courier {
         answeredBelow(call.to(), call.id());
       }
       if (farBehind.contains(call.to())) {
-        catchingUp = catchingUp.whenCompleteAsync((_, _) -> complete.run(), wire.background());
+        catchingUp = catchingUp.whenCompleteAsync((_, _) -> complete.run(), context.background());
       } else {
         complete.run();
       }
     } else if (call.kind() != Kind.VOTE) {
-      wire.background().execute(complete);
-    } else if (wire.nowMs() < call.deadlineMs()) {
+      context.background().execute(complete);
+    } else if (context.nowMs() < call.deadlineMs()) {
       if (!elected
           && envelope.stamp().cold()
           && response instanceof RequestVoteResponse vote
           && vote.getGranted()) {
-        wire.coldStart().require();
+        context.coldStart().require();
       }
       // Asking went ahead of the fsync of our own vote; winning may not.
-      var _ = disk.ballot.saved().thenRunAsync(complete, wire.background());
+      var _ = disk.ballot.saved().thenRunAsync(complete, context.background());
     }
   }
 
@@ -372,7 +376,7 @@ final class RaftRpcClient implements Courier {
   }
 
   void tick() {
-    long dueMs = wire.nowMs() - patience.extraMs();
+    long dueMs = context.nowMs() - patience.extraMs();
     for (Call late : matching(call -> dueMs >= call.deadlineMs())) {
       // A peer that misses a heartbeat has probably missed the appends around it.
       failAll(
@@ -412,7 +416,7 @@ final class RaftRpcClient implements Courier {
     if (call.kind() == Kind.APPEND) {
       complete.run();
     } else {
-      wire.background().execute(complete);
+      context.background().execute(complete);
     }
   }
 }

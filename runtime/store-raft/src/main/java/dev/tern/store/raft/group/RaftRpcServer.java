@@ -43,7 +43,7 @@ final class RaftRpcServer {
   /** Followers apply in batches this far apart, instead of waking up for every entry. */
   private static final int COMMIT_GAP_MS = 20;
 
-  private final ReplicaContext wire;
+  private final ReplicaContext context;
   private final ReplicaStorage disk;
   private final HardState ballot;
   private final RaftNode node;
@@ -61,14 +61,14 @@ final class RaftRpcServer {
   private long nextCommitMs = Long.MIN_VALUE;
 
   RaftRpcServer(
-      ReplicaContext wire,
+      ReplicaContext context,
       ReplicaStorage disk,
       RaftNode node,
       RejoinProtocol admission,
       PreVote elections,
       Runnable onOutdated,
       Consumer<LogDiverged> onDiverged) {
-    this.wire = wire;
+    this.context = context;
     this.disk = disk;
     ballot = disk.ballot;
     this.node = node;
@@ -76,11 +76,11 @@ final class RaftRpcServer {
     this.elections = elections;
     this.onOutdated = onOutdated;
     this.onDiverged = onDiverged;
-    nextChunkNanos = wire.loop().nanos();
+    nextChunkNanos = context.loop().nanos();
   }
 
-  static void refuse(ReplicaContext wire, RaftEnvelope request, String reason) {
-    new Reply(wire, request).send(error(reason));
+  static void refuse(ReplicaContext context, RaftEnvelope request, String reason) {
+    new Reply(context, request).send(error(reason));
   }
 
   void append(RaftEnvelope envelope) {
@@ -108,12 +108,12 @@ final class RaftRpcServer {
         && request.getPrevLogIndex() < snapshot.position().index()) {
       request = after(snapshot.position(), request);
     }
-    if (request.getEntriesCount() > 0 && wire.nowMs() < nextCommitMs) {
+    if (request.getEntriesCount() > 0 && context.nowMs() < nextCommitMs) {
       request = request.toBuilder().setCommittedIndex(0).build();
     } else {
-      nextCommitMs = wire.nowMs() + COMMIT_GAP_MS;
+      nextCommitMs = context.nowMs() + COMMIT_GAP_MS;
     }
-    Reply reply = new Reply(wire, envelope);
+    Reply reply = new Reply(context, envelope);
     Message response = node.handleAppendEntriesRequest(request, new RpcRequestClosure(reply));
     if (response != null) {
       reply.send(response);
@@ -121,7 +121,7 @@ final class RaftRpcServer {
     noteOwed(reply, request);
     elections.heardLeader(envelope.sender(), request.getTerm());
     if (!envelope.stamp().cold() && request.getTerm() == ballot.getTerm()) {
-      wire.coldStart().settle();
+      context.coldStart().settle();
     }
   }
 
@@ -140,7 +140,7 @@ final class RaftRpcServer {
     if (!reply.sent) {
       owed.add(reply);
     } else if (request.getEntriesCount() == 0) {
-      wire.send(
+      context.send(
           reply.to, Kind.ANSWERED_BELOW, owed.isEmpty() ? reply.id : owed.element().id, _ -> {});
     }
   }
@@ -172,7 +172,7 @@ final class RaftRpcServer {
   }
 
   private void diverge(RaftEnvelope request, LogDiverged cause) {
-    refuse(wire, request, "this replica has other entries than the leader has");
+    refuse(context, request, "this replica has other entries than the leader has");
     onDiverged.accept(cause);
   }
 
@@ -190,7 +190,7 @@ final class RaftRpcServer {
       return true;
     }
     if (!whole) {
-      refuse(wire, request, "this replica has yet to hear of the leader's earlier terms");
+      refuse(context, request, "this replica has yet to hear of the leader's earlier terms");
       return false;
     }
     if (own.forksFrom(ofLeader, disk.end())) {
@@ -220,7 +220,7 @@ final class RaftRpcServer {
     if (ofLeader.index() > end.index() || !RejoinGuard.predatesLoss(end, ofLeader)) {
       return false;
     }
-    refuse(wire, request, "this replica holds entries that were given up");
+    refuse(context, request, "this replica holds entries that were given up");
     onOutdated.run();
     return true;
   }
@@ -255,23 +255,23 @@ final class RaftRpcServer {
     LogPosition enough = log.max(disk.end());
     // If this run helped to elect a leader past a loss, the next would find its own log outdated.
     if (!elections.mayEnterTerm.test(asked.getTerm()) || !admission.mayVoteFor(log)) {
-      refuse(wire, envelope, "this replica has not caught up, or the candidate has not");
+      refuse(context, envelope, "this replica has not caught up, or the candidate has not");
       return;
     }
     if (new ReplicaHistory(log, LogPosition.NONE, lineage)
         .wouldUndo(ReplicaHistory.of(disk), asked.getTerm())) {
-      refuse(wire, envelope, "the candidate lacks entries that this replica has applied");
+      refuse(context, envelope, "the candidate lacks entries that this replica has applied");
       return;
     }
     // JRaft would not let a replica that has been removed vote for a shorter log than its own.
     RequestVoteRequest request =
         asked.toBuilder().setLastLogTerm(enough.term()).setLastLogIndex(enough.index()).build();
-    Reply reply = new Reply(wire, envelope);
+    Reply reply = new Reply(context, envelope);
     elections.step(
         envelope.sender(),
         () -> {
           Message response = node.handleRequestVoteRequest(request);
-          wire.background().await(ballot.saved());
+          context.background().await(ballot.saved());
           reply.sendResponse(response);
         });
   }
@@ -279,12 +279,12 @@ final class RaftRpcServer {
   void timeoutNow(RaftEnvelope envelope) {
     TimeoutNowRequest request = Protobufs.parse(TimeoutNowRequest.parser(), envelope.body());
     if (!admission.isVoter()) {
-      refuse(wire, envelope, "this replica has not caught up");
+      refuse(context, envelope, "this replica has not caught up");
       return;
     }
     elections.step(
-        wire.self(),
-        job(new Reply(wire, envelope), done -> node.handleTimeoutNowRequest(request, done)));
+        context.self(),
+        job(new Reply(context, envelope), done -> node.handleTimeoutNowRequest(request, done)));
   }
 
   void installSnapshot(RaftEnvelope envelope) {
@@ -302,8 +302,9 @@ final class RaftRpcServer {
         || !follows(envelope, request.getTerm(), lineage, true)) {
       return;
     }
-    install = new Reply(wire, envelope);
-    wire.background()
+    install = new Reply(context, envelope);
+    context
+        .background()
         .execute(job(install, done -> node.handleInstallSnapshot(unlessApplied(request), done)));
   }
 
@@ -323,16 +324,16 @@ final class RaftRpcServer {
 
   void getFile(RaftEnvelope envelope) {
     GetFileRequest asked = Protobufs.parse(GetFileRequest.parser(), envelope.body());
-    int mostBytes = wire.settings().isWideArea() ? SNAPSHOT_CHUNK_BYTES : NEAR_CHUNK_BYTES;
+    int mostBytes = context.settings().isWideArea() ? SNAPSHOT_CHUNK_BYTES : NEAR_CHUNK_BYTES;
     GetFileRequest request =
         asked.toBuilder().setCount(Math.min(asked.getCount(), mostBytes)).build();
-    Runnable read = job(new Reply(wire, envelope), done -> readChunk(request, done));
-    long waitNanos = Math.max(0, nextChunkNanos - wire.loop().nanos());
-    wire.loop().schedule(waitNanos, () -> wire.background().execute(read));
+    Runnable read = job(new Reply(context, envelope), done -> readChunk(request, done));
+    long waitNanos = Math.max(0, nextChunkNanos - context.loop().nanos());
+    context.loop().schedule(waitNanos, () -> context.background().execute(read));
   }
 
   private Message readChunk(GetFileRequest request, RpcRequestClosure done) {
-    long startNanos = wire.loop().nanos();
+    long startNanos = context.loop().nanos();
     Message response = node.handleGetFile(request, done);
     nextChunkNanos = startNanos + (long) response.getSerializedSize() * SNAPSHOT_NANOS_A_BYTE;
     return response;
@@ -361,7 +362,7 @@ final class RaftRpcServer {
   }
 
   private static final class Reply implements RpcContext {
-    private final ReplicaContext wire;
+    private final ReplicaContext context;
     private final Peer to;
     private final long id;
     private final Address asker;
@@ -369,13 +370,13 @@ final class RaftRpcServer {
     private final long ownNumber;
     private boolean sent;
 
-    Reply(ReplicaContext wire, RaftEnvelope request) {
-      this.wire = wire;
+    Reply(ReplicaContext context, RaftEnvelope request) {
+      this.context = context;
       to = request.replyTo();
       id = request.id();
       asker = request.sender();
       stamp = request.stamp();
-      ownNumber = wire.occupants().own();
+      ownNumber = context.occupants().own();
     }
 
     void send(Message response) {
@@ -383,14 +384,14 @@ final class RaftRpcServer {
       Kind kind = response instanceof ErrorResponse ? Kind.ERROR : Kind.RESPONSE;
       // The asker's successor may have been told of a log without what this would acknowledge. And
       // under a new number this replica would be heeded, though it has yet to pass the guard.
-      if (!wire.occupants().isReplaced(asker, stamp) && wire.occupants().own() == ownNumber) {
-        wire.send(to, kind, id, out -> Protobufs.write(response, out));
+      if (!context.occupants().isReplaced(asker, stamp) && context.occupants().own() == ownNumber) {
+        context.send(to, kind, id, out -> Protobufs.write(response, out));
       }
     }
 
     @Override
     public void sendResponse(Object response) {
-      wire.loop().execute(() -> send((Message) response));
+      context.loop().execute(() -> send((Message) response));
     }
 
     @Override

@@ -25,7 +25,7 @@ final class ReadIndex {
 
   private record Waiting(long round, long term, long index, Consumer<ReplicaResult> callback) {}
 
-  private final ReplicaContext wire;
+  private final ReplicaContext context;
   private final LongSupplier servingTerm;
   private final LongPredicate hasApplied;
   private final Supplier<GroupMembers> roster;
@@ -37,24 +37,24 @@ final class ReadIndex {
   private boolean roundDue;
 
   ReadIndex(
-      ReplicaContext wire,
+      ReplicaContext context,
       LongSupplier servingTerm,
       LongPredicate hasApplied,
       Supplier<GroupMembers> roster,
       LongSupplier announcedCommit) {
-    this.wire = wire;
+    this.context = context;
     this.servingTerm = servingTerm;
     this.hasApplied = hasApplied;
     this.roster = roster;
     this.announcedCommit = announcedCommit;
-    sentRound = wire.freshId();
+    sentRound = context.freshId();
   }
 
   void add(long term, Consumer<ReplicaResult> callback) {
     if (waiting.size() == MAX_WAITING) {
       ReplicaResult refusal =
-          new ReplicaResult.Refused("the group is overloaded; try again later", wire.self());
-      wire.loop().execute(() -> callback.accept(refusal));
+          new ReplicaResult.Refused("the group is overloaded; try again later", context.self());
+      context.loop().execute(() -> callback.accept(refusal));
       return;
     }
     waiting.add(new Waiting(sentRound + 1, term, announcedCommit.getAsLong(), callback));
@@ -63,7 +63,7 @@ final class ReadIndex {
 
   /** Asks again: the question may have been lost. */
   void tick() {
-    if (!waiting.isEmpty() && wire.nowMs() - sentMs >= wire.tickMs()) {
+    if (!waiting.isEmpty() && context.nowMs() - sentMs >= context.tickMs()) {
       beginRound();
     }
   }
@@ -83,14 +83,14 @@ final class ReadIndex {
   private void beginRound() {
     roundDue = false;
     sentRound++;
-    sentMs = wire.nowMs();
+    sentMs = context.nowMs();
     if (!waiting.isEmpty()) {
       for (Address member : roster.get().everyone()) {
-        if (!member.equals(wire.self())) {
-          wire.send(member, Kind.CONFIRM, sentRound, out -> {});
+        if (!member.equals(context.self())) {
+          context.send(member, Kind.CONFIRM, sentRound, out -> {});
         }
       }
-      confirmedRounds.put(wire.self(), sentRound);
+      confirmedRounds.put(context.self(), sentRound);
       release();
     }
   }
@@ -128,7 +128,7 @@ final class ReadIndex {
   void close() {
     for (Waiting barrier : waiting) {
       ReplicaResult refusal = new ReplicaResult.Refused("the replica has closed", null);
-      wire.loop().execute(() -> barrier.callback().accept(refusal));
+      context.loop().execute(() -> barrier.callback().accept(refusal));
     }
     waiting.clear();
   }

@@ -33,7 +33,7 @@ final class RejoinProtocol {
   private static final LogPosition BEYOND_EVERY_LAYOUT = new LogPosition(Long.MAX_VALUE, 0);
 
   final LogRepair mending;
-  private final ReplicaContext wire;
+  private final ReplicaContext context;
   private final ReplicaStorage disk;
   private final RejoinGuard guard;
   private final Supplier<ReplicaStatus> own;
@@ -68,7 +68,7 @@ final class RejoinProtocol {
   private volatile String waitingFor = "asking the other members for the term";
 
   RejoinProtocol(
-      ReplicaContext wire,
+      ReplicaContext context,
       ReplicaStorage disk,
       boolean mayFound,
       Supplier<ReplicaStatus> own,
@@ -76,39 +76,40 @@ final class RejoinProtocol {
       Runnable onOutdated,
       Runnable onShownOld,
       Consumer<LogDiverged> onDiverged) {
-    this.wire = wire;
+    this.context = context;
     this.disk = disk;
     this.own = own;
     this.onAdmit = onAdmit;
     this.onOutdated = onOutdated;
     this.onShownOld = onShownOld;
     this.onDiverged = onDiverged;
-    GroupSettings settings = wire.settings();
+    GroupSettings settings = context.settings();
     guard =
         new RejoinGuard(
-            wire.self(), mayFound ? GroupMembers.of(settings.contacts()) : GroupMembers.UNKNOWN);
-    poll = new StatusPoll(wire);
-    histories = new MemberHistories(wire.self(), disk, poll);
-    witnesses = new RunWitnesses(wire.recorder(), wire.occupants(), poll);
-    mending = new LogRepair(wire, disk, poll);
+            context.self(), mayFound ? GroupMembers.of(settings.contacts()) : GroupMembers.UNKNOWN);
+    poll = new StatusPoll(context);
+    histories = new MemberHistories(context.self(), disk, poll);
+    witnesses = new RunWitnesses(context.recorder(), context.occupants(), poll);
+    mending = new LogRepair(context, disk, poll);
     contacts.addAll(settings.contacts());
     contacts.addAll(disk.roster().everyone());
-    votesExpireMs = wire.nowMs() + RaftRpcClient.VOTE_LIFETIME_MS;
-    listenUntilMs = wire.nowMs() + wire.timeoutMs();
-    resumeFromMs = wire.nowMs() + 2L * wire.tickMs();
-    neededAtMs = wire.nowMs();
+    votesExpireMs = context.nowMs() + RaftRpcClient.VOTE_LIFETIME_MS;
+    listenUntilMs = context.nowMs() + context.timeoutMs();
+    resumeFromMs = context.nowMs() + 2L * context.tickMs();
+    neededAtMs = context.nowMs();
   }
 
   /** A returning replica also tells whom its node lists, so that one member's list is enough. */
   void answer(RaftEnvelope question, ReplicaStatus own) {
     ReplicaStatus told =
         own.role() == ReplicaStatus.Role.RETURNING
-            ? own.listing(wire.owner().mayHaveTaken(wire.settings().name(), BEYOND_EVERY_LAYOUT))
+            ? own.listing(
+                context.owner().mayHaveTaken(context.settings().name(), BEYOND_EVERY_LAYOUT))
             : own;
     ReplicaHistory history = ReplicaHistory.of(disk);
     boolean salvaging = isSalvaging();
-    Testimony testimony = wire.occupants().testimonyFor(question.sender());
-    wire.send(
+    Testimony testimony = context.occupants().testimonyFor(question.sender());
+    context.send(
         question.replyTo(),
         RaftEnvelope.Kind.ANSWER,
         question.id(),
@@ -122,7 +123,7 @@ final class RejoinProtocol {
   /** Lets the replica in on its disk's word alone, as plain Raft would. For tests to compare. */
   void waive() {
     GroupMembers roster = disk.roster().isKnown() ? disk.roster() : guard.founders();
-    wire.coldStart().settle();
+    context.coldStart().settle();
     admit(new RejoinDecision.Admit(disk.term(), LogPosition.NONE, roster, false), LogPosition.NONE);
   }
 
@@ -131,14 +132,14 @@ final class RejoinProtocol {
     if (hasLeader) {
       mayElect = false;
       foundLeaderless = false;
-    } else if (wire.nowMs() >= neededAtMs) {
+    } else if (context.nowMs() >= neededAtMs) {
       remindMembers();
     }
     if (hasLeader || isVoter()) {
       poll.close();
       return;
     }
-    if (wire.nowMs() >= votesExpireMs && poll.openedMs() < votesExpireMs) {
+    if (context.nowMs() >= votesExpireMs && poll.openedMs() < votesExpireMs) {
       poll.close();
     }
     poll.ask(contacts);
@@ -149,11 +150,11 @@ final class RejoinProtocol {
    * With no leader there is no plan, so a member that lost its replica would never open another.
    */
   private void remindMembers() {
-    neededAtMs = wire.nowMs() + NEEDED_GAP_MS;
+    neededAtMs = context.nowMs() + NEEDED_GAP_MS;
     Set<Address> members = (roster().isKnown() ? roster() : guard.founders()).everyone();
     for (Address member : members) {
-      if (!member.equals(wire.self())) {
-        wire.send(
+      if (!member.equals(context.self())) {
+        context.send(
             member,
             RaftEnvelope.Kind.NEEDED,
             0,
@@ -172,7 +173,7 @@ final class RejoinProtocol {
   /** Anyone who speaks for the group is worth asking: the members may have changed. */
   void heardFrom(Address other) {
     if (admitted == null && contacts.size() < MAX_CONTACTS && contacts.add(other)) {
-      listenUntilMs = wire.nowMs() + wire.timeoutMs();
+      listenUntilMs = context.nowMs() + context.timeoutMs();
     }
   }
 
@@ -192,7 +193,7 @@ final class RejoinProtocol {
           contacts.addAll(standing.roster().everyone());
         }
       }
-      if (own.get().wentBack(wire.self(), poll.answers().values())) {
+      if (own.get().wentBack(context.self(), poll.answers().values())) {
         onShownOld.run();
       }
       weigh();
@@ -208,7 +209,7 @@ final class RejoinProtocol {
 
   private void weigh() {
     awaited = List.of();
-    if (wire.nowMs() >= resumeFromMs
+    if (context.nowMs() >= resumeFromMs
         && witnesses.lastRun() instanceof LastRun last
         && guard.resume(own.get(), poll.answers(), last) instanceof RejoinDecision.Admit resumed
         && !histories.isOutvoted(resumed)
@@ -256,7 +257,7 @@ final class RejoinProtocol {
 
   /** Goes on with the salvage, and says whether any member has yet to finish it. */
   private boolean salvages(GroupMembers roster) {
-    if (admitted == null && wire.nowMs() >= listenUntilMs) {
+    if (admitted == null && context.nowMs() >= listenUntilMs) {
       mending.ask(roster.everyone());
     }
     boolean unfinished = isSalvaging() || mending.othersSalvage(roster.everyone());
@@ -283,7 +284,7 @@ final class RejoinProtocol {
    */
   private void consider(RejoinDecision.Admit verdict, @Nullable RunRecord predecessor) {
     boolean onOwnWord =
-        verdict.mark().equals(LogPosition.NONE) || verdict.roster().isOnly(wire.self());
+        verdict.mark().equals(LogPosition.NONE) || verdict.roster().isOnly(context.self());
     List<Address> unheard = predecessor == null ? unheardOutsiders(verdict) : List.of();
     List<Occupant> members = poll.occupants(verdict.roster().everyone());
     if (!unheard.isEmpty()) {
@@ -293,7 +294,7 @@ final class RejoinProtocol {
           "waiting for "
               + unheard
               + ", since the group may have grown or moved onto it: start it, or declare it gone and list only the others in store.seeds";
-    } else if (verdict.leaderless() && onOwnWord && wire.nowMs() < listenUntilMs) {
+    } else if (verdict.leaderless() && onOwnWord && context.nowMs() < listenUntilMs) {
       waitingFor = "listening for members that neither the disk nor the configuration names";
     } else if ((verdict.leaderless() && !foundLeaderless)
         || !heardBefore.values().containsAll(members)) {
@@ -309,14 +310,15 @@ final class RejoinProtocol {
       newcomer =
           !verdict.leaderless()
               && poll.answers().values().stream()
-                  .noneMatch(answer -> answer.roster().everyone().contains(wire.self()));
+                  .noneMatch(answer -> answer.roster().everyone().contains(context.self()));
       if (predecessor != null && admitted == null) {
         LOG.info(
             "Group {} goes by the record of its last run here, and waits for no silent member",
-            wire.settings().name());
+            context.settings().name());
       }
-      wire.occupants()
-          .admitted(members, predecessor, MultiRegionGuard.isHomebound(wire, verdict.roster()));
+      context
+          .occupants()
+          .admitted(members, predecessor, MultiRegionGuard.isHomebound(context, verdict.roster()));
       RejoinDecision.Admit terms =
           noteColdStart(verdict, predecessor != null && !predecessor.cold());
       poll.close();
@@ -334,11 +336,11 @@ final class RejoinProtocol {
   private RejoinDecision.Admit noteColdStart(RejoinDecision.Admit verdict, boolean wasWarm) {
     if (wasWarm || verdict.roster().meetsEveryMajority(poll::isWarm)) {
       if (admitted == null) {
-        wire.coldStart().settle();
+        context.coldStart().settle();
       }
       return verdict;
     }
-    wire.coldStart().require();
+    context.coldStart().require();
     boolean anyWarm = poll.answers().keySet().stream().anyMatch(poll::isWarm);
     return new RejoinDecision.Admit(
         verdict.term() + (anyWarm ? 1 : 0), verdict.mark(), verdict.roster(), verdict.leaderless());
@@ -353,30 +355,30 @@ final class RejoinProtocol {
         member ->
             poll.answers().get(member) instanceof ReplicaStatus it
                 && it.role() != ReplicaStatus.Role.RETURNING;
-    return verdict.roster().everyone().contains(wire.self())
+    return verdict.roster().everyone().contains(context.self())
         && !verdict.roster().meetsEveryMajority(remembers);
   }
 
   /** Who must answer this round too, whether or not the verdict's members include them. */
   private List<Address> unheardOutsiders(RejoinDecision.Admit verdict) {
-    String group = wire.settings().name();
+    String group = context.settings().name();
     Set<Address> nodes = new LinkedHashSet<>();
     if (mayHaveGrown(verdict)) {
       nodes.addAll(
           verdict.roster().everyone().size() < FULL_GROUP
-              ? wire.owner().mayHold(group)
-              : wire.owner().mayHaveTaken(group, verdict.mark()));
+              ? context.owner().mayHold(group)
+              : context.owner().mayHaveTaken(group, verdict.mark()));
       for (Address member : verdict.roster().everyone()) {
         if (poll.answers().get(member) instanceof ReplicaStatus answer) {
           nodes.addAll(answer.listed());
         }
       }
-      nodes.remove(wire.self());
+      nodes.remove(context.self());
     }
     if (goesPastALoss(verdict)) {
       // What is given up may include a change of members. The logs that are left do not name those
       // whom it brought in, who could go on as a second group.
-      nodes.addAll(wire.owner().holders(group));
+      nodes.addAll(context.owner().holders(group));
       logsHeard.forEach(
           (node, log) -> {
             if (!verdict.mark().reaches(log)) {
@@ -411,14 +413,14 @@ final class RejoinProtocol {
     mayElect = verdict.leaderless();
     waitingFor = "catching up to " + verdict.mark();
     if (first) {
-      wire.recorder().begin(verdict.term(), acknowledged, disk);
+      context.recorder().begin(verdict.term(), acknowledged, disk);
       onAdmit.accept(verdict);
     }
   }
 
   /** Why JRaft must not start on this disk, or null if it may. */
   @Nullable CorruptData outgrown(RejoinDecision.Admit verdict) {
-    if (disk.roster().isOnly(wire.self()) && !verdict.roster().isOnly(wire.self())) {
+    if (disk.roster().isOnly(context.self()) && !verdict.roster().isOnly(context.self())) {
       // JRaft would believe the disk, and elect itself.
       return new CorruptData("the disk is from when the group had one member");
     }
@@ -445,7 +447,7 @@ final class RejoinProtocol {
     return admitted != null
         && (isVoter() || mayElect)
         && log.reaches(admitted.mark())
-        && log.reaches(disk.leastToVoteFor(wire.self()));
+        && log.reaches(disk.leastToVoteFor(context.self()));
   }
 
   /** The members by the disk, or by the verdict while the disk names none. */

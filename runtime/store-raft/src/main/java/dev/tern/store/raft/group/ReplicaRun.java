@@ -43,7 +43,7 @@ final class ReplicaRun {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaRun.class);
 
   private final String jraftId;
-  private final ReplicaContext wire;
+  private final ReplicaContext context;
   private final Owner owner;
   private final boolean guarded;
 
@@ -60,27 +60,27 @@ final class ReplicaRun {
   private boolean forgettingDamage;
   private boolean closed;
 
-  ReplicaRun(String jraftId, ReplicaContext wire, Owner owner, boolean guarded) {
+  ReplicaRun(String jraftId, ReplicaContext context, Owner owner, boolean guarded) {
     this.jraftId = jraftId;
-    this.wire = wire;
+    this.context = context;
     this.owner = owner;
     this.guarded = guarded;
   }
 
   void open(ReplicatedStateMachine.Opener opener, ReplicaStorage.Doubt doubt, boolean firstDisk) {
-    wire.recorder().endRun();
-    wire.coldStart().require();
-    boolean unwitnessed = wire.owner().isUnwitnessed();
+    context.recorder().endRun();
+    context.coldStart().require();
+    boolean unwitnessed = context.owner().isUnwitnessed();
     then(
         () -> {
-          ReplicaStorage disk = new ReplicaStorage(wire, opener, doubt, this::fail);
+          ReplicaStorage disk = new ReplicaStorage(context, opener, doubt, this::fail);
           diskToClose = disk;
           // A group's only member has nobody to be compared with, or copied from.
-          if (disk.terms.wasLost() && !disk.roster().isOnly(wire.self())) {
+          if (disk.terms.wasLost() && !disk.roster().isOnly(context.self())) {
             throw LogDiverged.perhaps(disk.end(), "both copies of its list of terms are damaged");
           }
           boolean mayFound = firstDisk && doubt.compareTo(ReplicaStorage.Doubt.OUTGROWN) < 0;
-          CatchUpMarker mark = new CatchUpMarker(wire, disk, mayFound, unwitnessed);
+          CatchUpMarker mark = new CatchUpMarker(context, disk, mayFound, unwitnessed);
           onLoop(() -> ask(disk, mark, mayFound));
         });
   }
@@ -92,7 +92,7 @@ final class ReplicaRun {
     Runnable onOld = () -> markOld(mark);
     RejoinProtocol admission =
         new RejoinProtocol(
-            wire, disk, mayFound, own, this::admit, this::outdate, onOld, this::fail);
+            context, disk, mayFound, own, this::admit, this::outdate, onOld, this::fail);
     opened = new Opened(disk, admission);
     if (guarded) {
       admission.tick(false);
@@ -134,11 +134,11 @@ final class ReplicaRun {
       then(mark::excuse);
     }
     AdmittedReplica admitted =
-        new AdmittedReplica(jraftId, wire, disk, admission, verdict, this::fail, this::progress);
+        new AdmittedReplica(jraftId, context, disk, admission, verdict, this::fail, this::progress);
     starting = admitted;
-    if (verdict.roster().isOnly(wire.self())) {
+    if (verdict.roster().isOnly(context.self())) {
       disk.terms.electedAlone(
-          disk.end(), Math.max(verdict.term(), disk.term()) + 1, wire.freshId());
+          disk.end(), Math.max(verdict.term(), disk.term()) + 1, context.freshId());
     }
     then(
         () -> {
@@ -151,7 +151,7 @@ final class ReplicaRun {
           onLoop(
               () -> {
                 member = admitted;
-                upkeep = new DiskMaintenance(wire, disk, this::fail);
+                upkeep = new DiskMaintenance(context, disk, this::fail);
                 admitted.tick();
               });
         });
@@ -182,7 +182,7 @@ final class ReplicaRun {
   }
 
   boolean sawItsRemoval() {
-    return opened != null && opened.disk().showsGroupWithout(wire.self());
+    return opened != null && opened.disk().showsGroupWithout(context.self());
   }
 
   @Nullable ReplicaStorage disk() {
@@ -223,7 +223,7 @@ final class ReplicaRun {
     if (canvassing
         && member != null
         && member.elections.leader() == null
-        && disk.isLeftToOne(wire.self())
+        && disk.isLeftToOne(context.self())
         && Math.max(log.index(), member.engine.appliedIndex()) < disk.log.rosterIndex()
         && !log.reaches(disk.end())) {
       // Neither can win. The next run drops the last step of the move, and may then stand.
@@ -233,7 +233,7 @@ final class ReplicaRun {
 
   private void turnAway(RaftEnvelope envelope) {
     if (envelope.kind() == Kind.APPEND || envelope.kind() == Kind.INSTALL_SNAPSHOT) {
-      RaftRpcServer.refuse(wire, envelope, "this replica has not learned the term yet");
+      RaftRpcServer.refuse(context, envelope, "this replica has not learned the term yet");
     }
   }
 
@@ -263,7 +263,7 @@ final class ReplicaRun {
             disk.log.syncMs(),
             supports,
             disk.commitMark.position(),
-            disk.sightingsWith(wire.self()));
+            disk.sightingsWith(context.self()));
     return emptied == null ? standing : standing.joining(emptied.joinedAt());
   }
 
@@ -321,7 +321,7 @@ final class ReplicaRun {
    * @param trusted whether this run's memory will do
    */
   @Nullable ReplicaStatus lastStanding(boolean trusted) {
-    Path folder = wire.settings().folder();
+    Path folder = context.settings().folder();
     return trusted && diskToClose instanceof ReplicaStorage disk
         ? ClosedReplicaStatus.of(disk, folder)
         : ClosedReplicaStatus.read(folder);
@@ -329,7 +329,7 @@ final class ReplicaRun {
 
   ReplicaHealth health() {
     if (!(opened instanceof Opened(ReplicaStorage disk, RejoinProtocol admission))) {
-      return new ReplicaHealth(Phase.OPENING, 0, 0, 0, 0, "reading " + wire.settings().folder());
+      return new ReplicaHealth(Phase.OPENING, 0, 0, 0, 0, "reading " + context.settings().folder());
     }
     Phase phase = Phase.ASKING;
     String detail = admission.waitingFor();
@@ -369,7 +369,7 @@ final class ReplicaRun {
     }
     if (upkeep != null) {
       CompletableFuture<Void> idle = upkeep.close();
-      then(() -> wire.background().await(idle));
+      then(() -> context.background().await(idle));
     }
     then(
         () -> {
@@ -401,11 +401,12 @@ final class ReplicaRun {
             fail(e);
           }
         };
-    steps = steps.thenRunAsync(caught, wire.background());
+    steps = steps.thenRunAsync(caught, context.background());
   }
 
   private void onLoop(Runnable task) {
-    wire.loop()
+    context
+        .loop()
         .execute(
             () -> {
               if (!closed) {
@@ -415,6 +416,6 @@ final class ReplicaRun {
   }
 
   private String name() {
-    return wire.settings().name();
+    return context.settings().name();
   }
 }

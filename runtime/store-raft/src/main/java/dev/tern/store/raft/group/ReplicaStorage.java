@@ -65,13 +65,19 @@ final class ReplicaStorage {
   private volatile @Nullable SnapshotManifest snapshot;
 
   ReplicaStorage(
-      ReplicaContext wire,
+      ReplicaContext context,
       ReplicatedStateMachine.Opener opener,
       Doubt doubt,
       Consumer<IOException> onFailure)
       throws IOException {
     this(
-        wire.settings(), wire.self(), wire.background(), wire.counters(), opener, doubt, onFailure);
+        context.settings(),
+        context.self(),
+        context.background(),
+        context.counters(),
+        opener,
+        doubt,
+        onFailure);
   }
 
   ReplicaStorage(

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * are willing, it stays in memory.
  */
 final class RunHandover {
-  private final ReplicaContext wire;
+  private final ReplicaContext context;
   private final GroupMembers roster;
   private final RunRecord record;
   private final Runnable onDone;
@@ -28,38 +28,38 @@ final class RunHandover {
   private @Nullable RunRecord handed;
   private boolean done;
 
-  RunHandover(ReplicaContext wire, GroupMembers roster, RunRecord record, Runnable onDone) {
-    this.wire = wire;
+  RunHandover(ReplicaContext context, GroupMembers roster, RunRecord record, Runnable onDone) {
+    this.context = context;
     this.roster = roster;
     this.record = record;
     this.onDone = onDone;
-    id = wire.freshId();
-    untilMs = wire.nowMs() + 2L * wire.timeoutMs();
+    id = context.freshId();
+    untilMs = context.nowMs() + 2L * context.timeoutMs();
     awaited = new LinkedHashSet<>(roster.everyone());
-    awaited.remove(wire.self());
+    awaited.remove(context.self());
   }
 
   /** A member's side. The first offer is empty, and only asks whether it would keep a record. */
-  static void answer(ReplicaContext wire, RaftEnvelope offer, boolean staying) {
+  static void answer(ReplicaContext context, RaftEnvelope offer, boolean staying) {
     if (offer.body().remaining() > 0) {
-      wire.occupants().hold(offer.sender(), RunRecord.read(offer.body()));
+      context.occupants().hold(offer.sender(), RunRecord.read(offer.body()));
     }
-    wire.send(offer.replyTo(), Kind.RECORD_TAKEN, offer.id(), out -> out.writeBoolean(staying));
+    context.send(offer.replyTo(), Kind.RECORD_TAKEN, offer.id(), out -> out.writeBoolean(staying));
   }
 
   /** Runs now, and again every tick until the record is held, or cannot be. */
   void tick() {
-    if (wire.nowMs() >= untilMs) {
+    if (context.nowMs() >= untilMs) {
       finish();
     } else if (!done) {
-      wire.loop().scheduleMs(wire.tickMs(), this::tick);
+      context.loop().scheduleMs(context.tickMs(), this::tick);
       offer();
     }
   }
 
   private void offer() {
     for (Address member : List.copyOf(awaited)) {
-      wire.send(member, Kind.RECORD_OFFER, stepId(), handed == null ? _ -> {} : handed::write);
+      context.send(member, Kind.RECORD_OFFER, stepId(), handed == null ? _ -> {} : handed::write);
     }
   }
 
@@ -84,8 +84,8 @@ final class RunHandover {
 
   private void advance() {
     if (handed == null
-        && roster.hasMajority(it -> it.equals(wire.self()) || willing.containsKey(it))) {
-      wire.recorder().erase();
+        && roster.hasMajority(it -> it.equals(context.self()) || willing.containsKey(it))) {
+      context.recorder().erase();
       handed = record.handedTo(List.copyOf(willing.values()));
       awaited.clear();
       awaited.addAll(willing.keySet());

@@ -23,16 +23,16 @@ final class SafeToStopCheck {
   /** A group that writes nothing for this long is idle, is stopping too, or has no majority. */
   private static final long IDLE_MS = 500;
 
-  private final ReplicaContext wire;
+  private final ReplicaContext context;
   private final ReplicaStorage disk;
   private final StatusPoll poll;
   private long askedAtIndex = -1;
   private long grewAtMs;
 
-  SafeToStopCheck(ReplicaContext wire, ReplicaStorage disk) {
-    this.wire = wire;
+  SafeToStopCheck(ReplicaContext context, ReplicaStorage disk) {
+    this.context = context;
     this.disk = disk;
-    poll = new StatusPoll(wire);
+    poll = new StatusPoll(context);
   }
 
   /** Whether the other members make a majority that is abreast of an index. */
@@ -48,11 +48,11 @@ final class SafeToStopCheck {
   /** Returns whether to wait, by the answers since the last call. If so, it asks again. */
   boolean stillNeeded(GroupMembers roster) {
     if (disk.end().index() != askedAtIndex) {
-      grewAtMs = wire.nowMs();
+      grewAtMs = context.nowMs();
     }
     boolean needed =
-        wire.nowMs() - grewAtMs < IDLE_MS
-            && roster.hasMajority(member -> !member.equals(wire.self()))
+        context.nowMs() - grewAtMs < IDLE_MS
+            && roster.hasMajority(member -> !member.equals(context.self()))
             && !othersSuffice(roster, poll.answers(), askedAtIndex);
     poll.close();
     if (needed) {
@@ -68,14 +68,14 @@ final class SafeToStopCheck {
 
   /** Completes once the group would go on without the replica, or when the time is up. */
   static CompletableFuture<Void> await(
-      ReplicaContext wire, Supplier<@Nullable ReplicaRun> current, long untilMs) {
+      ReplicaContext context, Supplier<@Nullable ReplicaRun> current, long untilMs) {
     CompletableFuture<Void> spared = new CompletableFuture<>();
-    check(wire, current, untilMs, spared);
+    check(context, current, untilMs, spared);
     return spared;
   }
 
   private static void check(
-      ReplicaContext wire,
+      ReplicaContext context,
       Supplier<@Nullable ReplicaRun> current,
       long untilMs,
       CompletableFuture<Void> spared) {
@@ -83,12 +83,13 @@ final class SafeToStopCheck {
         || !(run.member() instanceof AdmittedReplica member)
         || !member.spareCheck.stillNeeded(run.roster())) {
       spared.complete(null);
-    } else if (wire.nowMs() >= untilMs) {
+    } else if (context.nowMs() >= untilMs) {
       LOG.warn(
-          "Group {} has no majority without this node, which is stopping", wire.settings().name());
+          "Group {} has no majority without this node, which is stopping",
+          context.settings().name());
       spared.complete(null);
     } else {
-      wire.loop().scheduleMs(wire.tickMs(), () -> check(wire, current, untilMs, spared));
+      context.loop().scheduleMs(context.tickMs(), () -> check(context, current, untilMs, spared));
     }
   }
 }

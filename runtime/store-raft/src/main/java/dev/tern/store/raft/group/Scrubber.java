@@ -44,7 +44,7 @@ final class Scrubber {
   private static final long LONGEST_REST_NANOS = 50_000_000;
   private static final int SNAPSHOTS_TRIED = 3;
 
-  private final ReplicaContext wire;
+  private final ReplicaContext context;
   private final ReplicaStorage disk;
   private final ScrubSettings settings;
 
@@ -58,13 +58,13 @@ final class Scrubber {
   private @Nullable Finding foundInPass;
   private volatile boolean closed;
 
-  Scrubber(ReplicaContext wire, ReplicaStorage disk) {
-    this.wire = wire;
+  Scrubber(ReplicaContext context, ReplicaStorage disk) {
+    this.context = context;
     this.disk = disk;
-    settings = wire.settings().scrub();
+    settings = context.settings().scrub();
     boolean blank = disk.end().equals(LogPosition.NONE);
     nextPassMs =
-        wire.nowMs() + Math.min(settings.intervalMs(), blank ? Long.MAX_VALUE : FIRST_PASS_MS);
+        context.nowMs() + Math.min(settings.intervalMs(), blank ? Long.MAX_VALUE : FIRST_PASS_MS);
   }
 
   /** The latest damage, until a whole pass has found none. */
@@ -73,8 +73,8 @@ final class Scrubber {
   }
 
   void tick() {
-    if (!busy && wire.nowMs() >= nextPassMs) {
-      nextPassMs = wire.nowMs() + settings.intervalMs();
+    if (!busy && context.nowMs() >= nextPassMs) {
+      nextPassMs = context.nowMs() + settings.intervalMs();
       busy = true;
       foundInPass = null;
       start(this::listFiles);
@@ -92,9 +92,9 @@ final class Scrubber {
         CompletableFuture.runAsync(
             () -> {
               Finding found = attempt(next);
-              wire.loop().execute(() -> ended(found));
+              context.loop().execute(() -> ended(found));
             },
-            wire.background());
+            context.background());
   }
 
   private @Nullable Finding attempt(Step next) {
@@ -104,7 +104,8 @@ final class Scrubber {
       return new Finding(String.valueOf(e.getMessage()), false);
     } catch (IOException | RuntimeException e) {
       if (!closed) {
-        LOG.warn("A file of group {} was not scrubbed: {}", wire.settings().name(), e.toString());
+        LOG.warn(
+            "A file of group {} was not scrubbed: {}", context.settings().name(), e.toString());
       }
       return null;
     }
@@ -115,7 +116,7 @@ final class Scrubber {
       return;
     }
     if (found != null) {
-      LOG.error("Scrubbing group {} found that {}", wire.settings().name(), found.problem());
+      LOG.error("Scrubbing group {} found that {}", context.settings().name(), found.problem());
       finding = found;
       foundInPass = found;
     }
@@ -124,7 +125,7 @@ final class Scrubber {
     } else {
       busy = false;
       finding = foundInPass;
-      wire.counters().scrubPasses.increment();
+      context.counters().scrubPasses.increment();
     }
   }
 
@@ -142,9 +143,9 @@ final class Scrubber {
 
   private @Nullable Finding ballot() throws IOException {
     if (disk.ballot.scrub()) {
-      wire.counters().repairs.increment();
+      context.counters().repairs.increment();
       LOG.warn(
-          "The term file of group {} was damaged, and is written anew", wire.settings().name());
+          "The term file of group {} was damaged, and is written anew", context.settings().name());
     }
     return null;
   }
@@ -171,7 +172,7 @@ final class Scrubber {
           }
         }
       }
-      wire.background().rest(LONGEST_REST_NANOS);
+      context.background().rest(LONGEST_REST_NANOS);
     }
     return null;
   }
@@ -215,10 +216,10 @@ final class Scrubber {
   }
 
   private void pace(long bytes) throws InterruptedIOException {
-    wire.counters().scrubbedBytes.add(bytes);
+    context.counters().scrubbedBytes.add(bytes);
     long owedNanos = (long) (1e9 * (double) bytes / (double) settings.bytesPerSecond());
     for (; owedNanos > 0 && !closed; owedNanos -= LONGEST_REST_NANOS) {
-      wire.background().rest(Math.min(owedNanos, LONGEST_REST_NANOS));
+      context.background().rest(Math.min(owedNanos, LONGEST_REST_NANOS));
     }
     if (closed) {
       throw new InterruptedIOException("the replica has closed");

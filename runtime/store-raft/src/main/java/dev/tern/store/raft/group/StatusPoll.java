@@ -14,15 +14,15 @@ import java.util.Set;
 
 /** A round of asking other replicas for their standing. It keeps the latest answer of each. */
 final class StatusPoll {
-  private final ReplicaContext wire;
+  private final ReplicaContext context;
   private final Map<Address, ReplicaStatus> answers = new HashMap<>();
   private final Map<Address, Occupant> occupants = new HashMap<>();
   private final Set<Address> cold = new HashSet<>();
   private long id;
   private long openedMs;
 
-  StatusPoll(ReplicaContext wire) {
-    this.wire = wire;
+  StatusPoll(ReplicaContext context) {
+    this.context = context;
   }
 
   /** Asks, or asks again; opens a round if none is open. */
@@ -37,12 +37,12 @@ final class StatusPoll {
 
   private void ask(Collection<Address> whom, boolean canvassing, LogPosition log) {
     if (!isOpen()) {
-      id = wire.freshId();
-      openedMs = wire.nowMs();
+      id = context.freshId();
+      openedMs = context.nowMs();
     }
     for (Address other : whom) {
-      if (!other.equals(wire.self())) {
-        wire.send(other, Kind.QUESTION, id, out -> log.write(out.writeBoolean(canvassing)));
+      if (!other.equals(context.self())) {
+        context.send(other, Kind.QUESTION, id, out -> log.write(out.writeBoolean(canvassing)));
       }
     }
   }

@@ -1,7 +1,7 @@
 package dev.tern.store.raft.identity;
 
 import dev.tern.core.port.Address;
-import dev.tern.store.raft.StoreSettings;
+import dev.tern.store.raft.config.StoreSettings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

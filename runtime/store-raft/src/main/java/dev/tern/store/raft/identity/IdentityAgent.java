@@ -7,7 +7,7 @@ import dev.tern.core.port.Loop;
 import dev.tern.core.port.Network;
 import dev.tern.core.port.Peer;
 import dev.tern.core.port.Protocol;
-import dev.tern.store.raft.StoreSettings;
+import dev.tern.store.raft.config.StoreSettings;
 import dev.tern.store.raft.group.SetAsideFiles;
 import dev.tern.store.raft.group.guard.LogPosition;
 import dev.tern.store.raft.wire.GroupView;

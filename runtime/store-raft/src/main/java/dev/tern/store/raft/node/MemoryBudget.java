@@ -1,6 +1,6 @@
 package dev.tern.store.raft.node;
 
-import dev.tern.store.raft.StoreSettings;
+import dev.tern.store.raft.config.StoreSettings;
 import dev.tern.store.raft.machine.TableMachine;
 import dev.tern.store.raft.placement.InitialMembers;
 import dev.tern.store.raft.table.BlockCache;

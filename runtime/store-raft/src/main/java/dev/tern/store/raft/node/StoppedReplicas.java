@@ -3,7 +3,7 @@ package dev.tern.store.raft.node;
 import dev.tern.core.port.Address;
 import dev.tern.core.store.StoppedStore;
 import dev.tern.core.store.Store;
-import dev.tern.store.raft.StoreSettings;
+import dev.tern.store.raft.config.StoreSettings;
 import dev.tern.store.raft.group.SetAsideFiles;
 import dev.tern.store.raft.group.StoppedReplica;
 import dev.tern.store.raft.group.guard.LogPosition;

@@ -1,6 +1,6 @@
 package dev.tern.store.raft.node;
 
-import dev.tern.store.raft.StoreSettings;
+import dev.tern.store.raft.config.StoreSettings;
 import dev.tern.store.raft.group.MachineMemory;
 import dev.tern.store.raft.group.jraft.RaftLibrary;
 import dev.tern.store.raft.group.log.BackgroundJobs;

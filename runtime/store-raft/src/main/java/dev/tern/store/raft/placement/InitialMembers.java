@@ -1,7 +1,7 @@
 package dev.tern.store.raft.placement;
 
 import dev.tern.core.port.Address;
-import dev.tern.store.raft.StoreSettings.Node;
+import dev.tern.store.raft.config.StoreSettings.Node;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;

@@ -27,7 +27,7 @@ class ReadIndexTest {
   private GroupMembers roster = GroupMembers.of(List.of(A, B, C));
   private long appliedIndex = 90;
   private final ReadIndex barriers =
-      new ReadIndex(wire(), () -> 4, index -> appliedIndex >= index, () -> roster, () -> 90);
+      new ReadIndex(context(), () -> 4, index -> appliedIndex >= index, () -> roster, () -> 90);
 
   @Test
   void aMemberThatKnowsALaterTermConfirmsNothing() {
@@ -69,7 +69,7 @@ class ReadIndexTest {
     return barriers.round();
   }
 
-  private static ReplicaContext wire() {
+  private static ReplicaContext context() {
     World world = new World(1);
     SimProcess process = new SimProcess(world, A.region(), "a", SimProcess.Role.NODE);
     Loop loop = process.newLoop();

@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tern.core.store.Commit.Operation;
 import dev.tern.core.store.Store.Page;
-import dev.tern.store.raft.StoreSettings.WritePath;
+import dev.tern.store.raft.config.StoreSettings.WritePath;
 import dev.tern.store.raft.group.CorruptData;
 import java.io.IOException;
 import java.io.RandomAccessFile;

@@ -6,7 +6,7 @@ import dev.tern.api.spi.Output;
 import dev.tern.core.Limits;
 import dev.tern.core.store.Commit;
 import dev.tern.core.store.Commit.Operation;
-import dev.tern.store.raft.StoreSettings.WritePath;
+import dev.tern.store.raft.config.StoreSettings.WritePath;
 import dev.tern.store.raft.machine.RegionRequests;
 import dev.tern.store.raft.machine.RegionRules;
 import dev.tern.store.raft.machine.TableMachine;

@@ -1,8 +1,7 @@
-package dev.tern.core.quarantine;
+package dev.tern.core.call;
 
 import dev.tern.api.Identity;
 import dev.tern.core.CallId;
-import dev.tern.core.access.Role;
 
 /** The names under which runs are held against whoever asked for them. Operators read them. */
 public final class CallerNames {
@@ -10,7 +9,7 @@ public final class CallerNames {
   public static final String ANYONE = "anyone";
 
   /** The same, for a run that may yet end and cost nothing. */
-  static final String ANYONE_FOR_NOW = "anyone, for now";
+  public static final String ANYONE_FOR_NOW = "anyone, for now";
 
   /** A call that came with no token. */
   public static final String UNNAMED = "unnamed callers";
@@ -32,39 +31,39 @@ public final class CallerNames {
   private CallerNames() {}
 
   /** In a ban, a caller whose letters were stopped, and who may cause no more. */
-  static String sendingBy(String caller) {
+  public static String sendingBy(String caller) {
     return SENDING_BY + caller;
   }
 
   /** In a ban, a caller whose letters were stopped for memory, and whose others must wait. */
-  static String backlogOf(String caller) {
+  public static String backlogOf(String caller) {
     return BACKLOG_OF + caller;
   }
 
-  static boolean isAnyone(String caller) {
+  public static boolean isAnyone(String caller) {
     return caller.equals(ANYONE) || caller.equals(ANYONE_FOR_NOW);
   }
 
   /** Whether it names one caller for his stopped letters. Such bans never widen. */
-  static boolean isSending(String caller) {
+  public static boolean isSending(String caller) {
     return caller.startsWith(SENDING_BY) || caller.startsWith(BACKLOG_OF);
   }
 
-  static boolean isLetters(String caller) {
+  public static boolean isLetters(String caller) {
     return caller.startsWith(LETTERS_OF);
   }
 
-  static boolean isService(String caller) {
+  public static boolean isService(String caller) {
     return caller.startsWith(SERVICE);
   }
 
   /** Whether it is one player, one client or one sending actor, and speaks for nobody else. */
-  static boolean isOne(String caller) {
+  public static boolean isOne(String caller) {
     return isSending(caller) || !groupOf(caller).equals(caller);
   }
 
   /** In a ban, a caller whose leak has ended a node, with all that he has caused. */
-  static String lettersOf(String caller) {
+  public static String lettersOf(String caller) {
     return LETTERS_OF + caller;
   }
 
@@ -88,12 +87,12 @@ public final class CallerNames {
     return caller.startsWith(PLAYER);
   }
 
-  static String ofActor(String type, String key) {
+  public static String ofActor(String type, String key) {
     return ACTOR + type + "/" + key;
   }
 
   /** Whom a ban names when many like this caller offend. One that speaks for many is its own. */
-  static String groupOf(String caller) {
+  public static String groupOf(String caller) {
     if (caller.startsWith(LETTERS_OF)) {
       return lettersOf(groupOf(caller.substring(LETTERS_OF.length())));
     }

@@ -1,4 +1,4 @@
-package dev.tern.core.access;
+package dev.tern.core.call;
 
 import dev.tern.api.Identity;
 import java.util.Locale;

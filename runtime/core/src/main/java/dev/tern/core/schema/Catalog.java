@@ -1,4 +1,4 @@
-package dev.tern.core;
+package dev.tern.core.schema;
 
 import dev.tern.api.Instances;
 import dev.tern.api.Interceptor;
@@ -7,8 +7,9 @@ import dev.tern.api.Services;
 import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Answer;
-import dev.tern.core.schema.DropMarks;
-import dev.tern.core.schema.Schema;
+import dev.tern.core.AbsentUpdate;
+import dev.tern.core.ActorId;
+import dev.tern.core.UnknownType;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Collection;

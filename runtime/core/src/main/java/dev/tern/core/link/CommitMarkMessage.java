@@ -1,10 +1,9 @@
-package dev.tern.core.witness;
+package dev.tern.core.link;
 
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
 import dev.tern.core.Limits;
-import dev.tern.core.shard.OwedPushes;
 
 /**
  * What a shard tells the same shard of another region about the marks of both. A host of its own
@@ -30,8 +29,11 @@ public record CommitMarkMessage(
     boolean onDisk,
     long round,
     long owedPushes) {
+  /** The set of owed pushes that has every actor in it. */
+  public static final long ANY_ACTOR = -1;
+
   /** A question to a local witness, which has last shown the mark {@code shown}. */
-  static CommitMarkMessage toLocalWitness(
+  public static CommitMarkMessage toLocalWitness(
       int shard,
       CommitStamp sender,
       CommitMark shown,
@@ -41,11 +43,11 @@ public record CommitMarkMessage(
       boolean onDisk) {
     CommitStamp receiver = new CommitStamp(0, shown);
     return new CommitMarkMessage(
-        shard, sender, receiver, question, 0, trusted, onDisk, round, OwedPushes.ANY_ACTOR);
+        shard, sender, receiver, question, 0, trusted, onDisk, round, ANY_ACTOR);
   }
 
   /** Tells a local witness a mark of Tern's own store, and wants no answer. */
-  static CommitMarkMessage notice(int shard, CommitMark mark) {
+  public static CommitMarkMessage notice(int shard, CommitMark mark) {
     CommitStamp sender = new CommitStamp(mark.epoch(), mark);
     return toLocalWitness(shard, sender, CommitMark.NONE, 0, 0, false, false);
   }
@@ -54,12 +56,12 @@ public record CommitMarkMessage(
    * Whether a local witness may give up its mark for the sender's. That of another run may be all
    * that shows a database to be old, so the sender must have seen it.
    */
-  boolean mayReplace(CommitMark held) {
+  public boolean mayReplace(CommitMark held) {
     return round == 0 || held.sameRun(sender.committed()) || held.equals(receiver.committed());
   }
 
   /** The answer of a local witness, which held this mark before. */
-  CommitMarkMessage answer(CommitMark held, boolean saved) {
+  public CommitMarkMessage answer(CommitMark held, boolean saved) {
     boolean taken = mayReplace(held);
     return new CommitMarkMessage(
         shard,
@@ -70,11 +72,11 @@ public record CommitMarkMessage(
         trusted && taken,
         saved,
         round,
-        OwedPushes.ANY_ACTOR);
+        ANY_ACTOR);
   }
 
   /** The same, but with the earlier of the two as the sender's. */
-  CommitMarkMessage sentNoLaterThan(CommitStamp stamp) {
+  public CommitMarkMessage sentNoLaterThan(CommitStamp stamp) {
     return sender.committed().isAfter(stamp.committed())
         ? new CommitMarkMessage(
             shard, stamp, receiver, question, answers, trusted, onDisk, round, owedPushes)

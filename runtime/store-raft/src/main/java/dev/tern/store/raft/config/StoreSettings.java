@@ -1,4 +1,4 @@
-package dev.tern.store.raft;
+package dev.tern.store.raft.config;
 
 import dev.tern.core.Limits;
 import dev.tern.core.port.Address;
@@ -190,7 +190,7 @@ public record StoreSettings(
         scrubbing);
   }
 
-  static List<Address> atEndpoint(List<Address> addresses) {
+  public static List<Address> atEndpoint(List<Address> addresses) {
     return addresses.stream().map(address -> address.withEndpoint(ENDPOINT)).distinct().toList();
   }
 }

@@ -1,4 +1,4 @@
-package dev.tern.core.witness;
+package dev.tern.core.link;
 
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
@@ -12,29 +12,29 @@ import dev.tern.api.spi.Output;
 public record CommitMark(long epoch, long run, long sequence) {
   public static final CommitMark NONE = new CommitMark(0, 0, 0);
 
-  boolean isAfter(CommitMark other) {
+  public boolean isAfter(CommitMark other) {
     return epoch != other.epoch ? epoch > other.epoch : sequence > other.sequence;
   }
 
-  CommitMark orLater(CommitMark other) {
+  public CommitMark orLater(CommitMark other) {
     return other.isAfter(this) ? other : this;
   }
 
   /** Whether the other is this batch, or an earlier one of the same run. */
-  boolean covers(CommitMark other) {
+  public boolean covers(CommitMark other) {
     return sameRun(other) && sequence >= other.sequence;
   }
 
-  boolean sameRun(CommitMark other) {
+  public boolean sameRun(CommitMark other) {
     return epoch == other.epoch && run == other.run;
   }
 
-  static CommitMark read(Input in) {
+  public static CommitMark read(Input in) {
     long epoch = in.readVarLong();
     return epoch == 0 ? NONE : new CommitMark(epoch, in.readLong(), in.readVarLong());
   }
 
-  void write(Output out) {
+  public void write(Output out) {
     out.writeVarLong(epoch);
     if (epoch != 0) {
       out.writeLong(run).writeVarLong(sequence);

@@ -1,6 +1,5 @@
-package dev.tern.core.link;
+package dev.tern.core.shard;
 
-import dev.tern.core.shard.Shard;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +27,7 @@ public final class SendPacer {
   public SendPacer(Shard shard, int leastBytesAMs) {
     this.shard = shard;
     this.leastBytesAMs = leastBytesAMs;
-    this.freeAtNanos = shard.site().loop().nanos();
+    this.freeAtNanos = shard.host().loop().nanos();
   }
 
   /** Whether any message has yet to leave. */
@@ -65,13 +64,13 @@ public final class SendPacer {
 
   private void pass(int bytes, Runnable send) {
     // A timer that came late is made up for, but not a pause.
-    long earliestNanos = shard.site().loop().nanos() - 2 * MS;
+    long earliestNanos = shard.host().loop().nanos() - 2 * MS;
     long bytesAMs = Math.max(leastBytesAMs, waitingBytes / DRAIN_MS);
     freeAtNanos += Math.max(0, earliestNanos - freeAtNanos) + bytes * MS / bytesAMs;
     send.run();
   }
 
   private long owedMs() {
-    return Math.max(0, (freeAtNanos - shard.site().loop().nanos()) / MS);
+    return Math.max(0, (freeAtNanos - shard.host().loop().nanos()) / MS);
   }
 }

@@ -1,4 +1,4 @@
-package dev.tern.cli;
+package dev.tern.local;
 
 import com.sun.management.OperatingSystemMXBean;
 import dev.tern.server.config.HostConfig;
@@ -13,12 +13,12 @@ public record MachineResources(int cores, long memoryMib) {
             >> 20);
   }
 
-  int loopsForEachOf(int nodes, int heapMib) {
+  public int loopsForEachOf(int nodes, int heapMib) {
     return HostConfig.loopsThatFit(Math.clamp(cores / nodes / 2, 1, 4), heapMib);
   }
 
   /** A third of the memory, since a node takes about as much again outside its heap. */
-  int heapMibForEachOf(int nodes) {
+  public int heapMibForEachOf(int nodes) {
     return Math.clamp(memoryMib / 3 / nodes, 192, 4096);
   }
 }

@@ -1,4 +1,4 @@
-package dev.tern.core.witness;
+package dev.tern.core.link;
 
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
