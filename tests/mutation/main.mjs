@@ -1,11 +1,11 @@
 // Plants each bug of ./planted in turn, and says whether a seed or a test catches it. See README.md.
 import { spawn } from 'node:child_process';
-import { cpSync, mkdirSync, mkdtempSync, readFileSync, readdirSync, rmSync } from 'node:fs';
+import { cpSync, existsSync, mkdirSync, mkdtempSync, readFileSync, readdirSync, rmSync, writeFileSync } from 'node:fs';
 import { availableParallelism, tmpdir } from 'node:os';
 import { basename, join } from 'node:path';
 import { parseArgs } from 'node:util';
 import { buildIfChanged } from '../runner/build.mjs';
-import { ROOT, classesNamed, findClasses, javaArguments } from '../runner/classes.mjs';
+import { ROOT, RUNNER_MODULE, classesNamed, findClasses, javaArguments } from '../runner/classes.mjs';
 import { Lane, jdkTool } from '../runner/lane.mjs';
 
 const PLANTED = join(ROOT, 'tests/mutation/planted');
@@ -13,6 +13,9 @@ const THREADS_A_BUG = Math.min(4, availableParallelism());
 const SEEDS_LIMIT_MS = 60 * 60_000;
 const NOT_SOURCES = new Set(['.git', '.tern', 'target', 'node_modules']);
 const CLASSES = findClasses();
+const COMPILER = join(ROOT, RUNNER_MODULE, 'src/main/java/dev/tern/runner/BatchCompiler.java');
+const WORK = mkdtempSync(join(tmpdir(), 'tern-mutants-'));
+process.on('exit', () => rmSync(WORK, { recursive: true, force: true }));
 
 /**
  * @typedef {ReturnType<typeof readBug>} Bug
@@ -61,6 +64,7 @@ function readBug(/** @type {string} */ file) {
   return {
     name: basename(file, '.diff'),
     path,
+    work: join(WORK, file),
     sources: text.match(/(?<=^\+\+\+ b\/)\S+/gm) ?? [],
     test: header('Test'),
     command: header('Run'),
@@ -75,17 +79,24 @@ async function applyPatch(/** @type {Bug} */ bug, /** @type {string} */ tree) {
   if (!ok) throw new Error(output.trim());
 }
 
-/** Compiles only the patched files, into a folder that goes first on the classpath. */
-async function compile(/** @type {Bug} */ bug, /** @type {string} */ work) {
-  const [tree, classes] = [join(work, 'patched'), join(work, 'classes')];
-  for (const source of bug.sources) cpSync(join(ROOT, source), join(tree, source));
-  await applyPatch(bug, tree);
-  mkdirSync(classes);
-  const java = bug.sources.filter((source) => source.endsWith('.java'));
-  const flags = ['-J-XX:TieredStopAtLevel=1', '-J-XX:+UseSerialGC', '-proc:none', '-nowarn', '-g', '-cp', classpath, '-d', classes];
-  const { ok, output } = await run(jdkTool('javac'), [...flags, ...java], { cwd: tree });
-  if (!ok) throw new Error(output.trim());
-  return classes;
+const messageOf = (/** @type {unknown} */ error) => (error instanceof Error ? error.message : String(error));
+
+/** Compiles only each bug's patched files, into its folder `classes`. A bug that fails gets a file of `errors`. */
+async function compileAll(/** @type {Bug[]} */ all) {
+  const patched = [];
+  for (const bug of all) {
+    const tree = join(bug.work, 'patched');
+    mkdirSync(tree, { recursive: true });
+    try {
+      for (const source of bug.sources) cpSync(join(ROOT, source), join(tree, source));
+      await applyPatch(bug, tree);
+      patched.push(bug.work);
+    } catch (error) {
+      writeFileSync(join(bug.work, 'errors'), messageOf(error));
+    }
+  }
+  const { ok, output } = await run(jdkTool('java'), ['-XX:TieredStopAtLevel=1', '-XX:+UseSerialGC', COMPILER, classpath, ...patched], {});
+  if (!ok) throw new Error(`the compiler failed:\n${output}`);
 }
 
 const SEED_FAILED = /^Seed (\d+) FAILED.*\n *(.*)\n/m;
@@ -141,10 +152,11 @@ async function tryTests(/** @type {Bug} */ bug, /** @type {string} */ patchedCla
 
 /** @returns {Promise<[outcome: string, detail: string]>} */
 async function judge(/** @type {Bug} */ bug) {
-  const work = mkdtempSync(join(tmpdir(), 'tern-mutant-'));
+  const { work } = bug;
+  const [classes, errors] = [join(work, 'classes'), join(work, 'errors')];
   try {
     testsOf(bug);
-    const classes = await compile(bug, work);
+    if (existsSync(errors)) return ['BROKEN', readFileSync(errors, 'utf8').trim()];
     if (values['compile-only']) return ['compiles', ''];
     if (bug.harmless) return ['harmless', bug.harmless];
     if (!values['seeds-only']) {
@@ -155,7 +167,7 @@ async function judge(/** @type {Bug} */ bug) {
     const bySeed = await trySeeds(classes);
     return bySeed ? ['caught', bySeed] : ['MISSED', ''];
   } catch (error) {
-    return ['BROKEN', error instanceof Error ? error.message : String(error)];
+    return ['BROKEN', messageOf(error)];
   } finally {
     rmSync(work, { recursive: true, force: true });
   }
@@ -170,6 +182,8 @@ const bugs = readdirSync(PLANTED)
   .sort((a, b) => Number(Boolean(a.test)) - Number(Boolean(b.test)));
 if (bugs.length === 0) throw new Error(`no planted bug has a name that starts with ${wanted.join(' or ')}`);
 if (!values['compile-only'] && !values['seeds-only']) buildIfChanged(bugs.flatMap(testsOf).map(({ module }) => module));
+
+await compileAll(bugs);
 
 /** @type {Map<string, number>} */
 const tally = new Map();

@@ -21,7 +21,7 @@ const check = (/** @type {string} */ name, /** @type {boolean} */ virtual, /** @
 const CHECKS = [
   check('format', true, './tern format --check'),
   check('lint-scripts', true, 'cd tests/lint && npm ci --no-audit --no-fund && node main.mjs'),
-  check('planted-bugs', true, './tern mutate --compile-only --jobs 2'),
+  check('planted-bugs', true, './tern mutate --compile-only'),
   check('runner', true, 'node --test tests/runner/*.test.mjs'),
   check('audit-checker', true, 'node --test tests/audit/check/*.test.mjs'),
   check('promises-self-test', true, './tern promises --self-test'),
