@@ -163,7 +163,7 @@ public abstract class Activation implements PendingWork.Chore {
 
   /** The part of {@link #discard} that is due when it goes to rest too. */
   protected void leave() {
-    host.lingering().take(-lingeringBytes);
+    host.budgets().lingering().take(-lingeringBytes);
     if (postponed != null) {
       postponed.cancel();
     }
@@ -496,9 +496,9 @@ public abstract class Activation implements PendingWork.Chore {
       }
     } else if (pins == 0 && lingeringBytes == 0) {
       if (image.state().length + image.header().length > LARGE_BYTES
-          && !host.lingering().exceeded()) {
+          && !host.budgets().lingering().exceeded()) {
         lingeringBytes = image.state().length + image.header().length;
-        host.lingering().take(lingeringBytes);
+        host.budgets().lingering().take(lingeringBytes);
         enlist();
       } else {
         rest();

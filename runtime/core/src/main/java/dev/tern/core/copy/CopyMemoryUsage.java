@@ -2,7 +2,7 @@ package dev.tern.core.copy;
 
 import dev.tern.api.spi.Answer;
 import dev.tern.core.activation.WakeConditions;
-import dev.tern.core.shard.ByteBudget;
+import dev.tern.core.budget.ByteBudget;
 import dev.tern.core.shard.CopyMemory;
 import dev.tern.core.shard.Shard;
 import org.jspecify.annotations.Nullable;

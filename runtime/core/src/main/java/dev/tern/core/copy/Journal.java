@@ -436,7 +436,7 @@ final class Journal {
   }
 
   private boolean crowded() {
-    return shard.host().queued().exceeded();
+    return shard.host().budgets().queued().exceeded();
   }
 
   private void spillIf(boolean wanted, Entry entry) {
@@ -474,7 +474,7 @@ final class Journal {
 
   private void reside(long bytes) {
     residentBytes += bytes;
-    shard.host().queued().take(bytes);
+    shard.host().budgets().queued().take(bytes);
   }
 
   private byte[] key(long first) {

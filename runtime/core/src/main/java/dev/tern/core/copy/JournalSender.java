@@ -181,7 +181,7 @@ final class JournalSender {
   }
 
   private boolean readsAhead(long nowMs) {
-    return allowedBytes(nowMs) >= READ_AHEAD_BYTES && !shard.host().queued().exceeded();
+    return allowedBytes(nowMs) >= READ_AHEAD_BYTES && !shard.host().budgets().queued().exceeded();
   }
 
   private void forgetSent() {

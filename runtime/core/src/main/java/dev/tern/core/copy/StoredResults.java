@@ -4,12 +4,12 @@ import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
 import dev.tern.core.activation.Activation;
+import dev.tern.core.budget.BudgetShare;
 import dev.tern.core.link.ShardMessage.Push;
 import dev.tern.core.link.ShardMessage.Results;
 import dev.tern.core.link.ShardMessage.ResultsStored;
 import dev.tern.core.sequencer.InboxBudget;
 import dev.tern.core.sequencer.VerdictPage;
-import dev.tern.core.shard.BudgetShare;
 import dev.tern.core.shard.HostStats;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.StoreKeys;
@@ -47,7 +47,7 @@ final class StoredResults {
     this.shard = shard;
     this.copy = copy;
     this.id = copy.id();
-    this.held = new BudgetShare(shard.host().inboxes());
+    this.held = new BudgetShare(shard.host().budgets().inboxes());
   }
 
   static boolean isEntry(byte[] stored) {
@@ -79,8 +79,8 @@ final class StoredResults {
     VerdictPage page = VerdictPage.of(results.page());
     if (page.first() <= decided
         || page.last() > accepted
-        || InboxBudget.grantableBytes(shard.host().inboxes()) < 0
-        || shard.host().unconfirmed().halfUsed()
+        || InboxBudget.grantableBytes(shard.host().budgets().inboxes()) < 0
+        || shard.host().budgets().unconfirmed().halfUsed()
         || shard.pipeline().lagMs() > LONGEST_LAG_MS) {
       shard.send(results.sender(), new ResultsStored(id, results.ticket(), true));
       return;

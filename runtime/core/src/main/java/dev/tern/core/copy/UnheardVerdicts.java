@@ -3,11 +3,11 @@ package dev.tern.core.copy;
 import dev.tern.api.spi.Answer;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
+import dev.tern.core.budget.ByteBudget;
 import dev.tern.core.call.AnswerCodec;
 import dev.tern.core.call.UpdateReceipt;
 import dev.tern.core.port.Network;
 import dev.tern.core.port.Peer;
-import dev.tern.core.shard.ByteBudget;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.shard.StoredOutcome;
@@ -47,7 +47,7 @@ public final class UnheardVerdicts {
   }
 
   void sent(Peer caller, ActorId actor, CallId id, Answer verdict) {
-    ByteBudget tracking = shard.host().tracking();
+    ByteBudget tracking = shard.host().budgets().tracking();
     if (!chosenByCaller(id) || tracking.usedBytes() > tracking.limitBytes() / BUDGET_DIVISOR) {
       return;
     }

@@ -4,9 +4,9 @@ import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
+import dev.tern.core.budget.ByteBudget;
 import dev.tern.core.call.UpdateReceipt;
 import dev.tern.core.call.VerdictRun;
-import dev.tern.core.shard.ByteBudget;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.shard.StoredOutcome;
@@ -56,7 +56,7 @@ record UntakenVerdicts(Shard shard, ActorId actor, int region) {
   }
 
   static boolean haveRoom(Shard shard) {
-    ByteBudget filters = shard.host().keyFilters();
+    ByteBudget filters = shard.host().budgets().keyFilters();
     return filters.usedBytes() <= filters.limitBytes() / BUDGET_DIVISOR && !shard.batchFull();
   }
 

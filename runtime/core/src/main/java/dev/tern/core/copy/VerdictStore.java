@@ -301,7 +301,7 @@ final class VerdictStore {
     int share =
         Math.clamp(
             VERDICTS_IN_HEADER / (accounts.all().size() + 1), 2, ClientVerdicts.MOST_IN_HEADER);
-    int mostInHeader = shard.host().queued().exceeded() ? 0 : share;
+    int mostInHeader = shard.host().budgets().queued().exceeded() ? 0 : share;
     for (ClientVerdicts account : accounts.all()) {
       pinIfBequeathing(account);
       List<VerdictRun> overflow = account.takeOverflow(mostInHeader);
@@ -358,7 +358,7 @@ final class VerdictStore {
 
   private void replay(Track track, ClientVerdicts account, long start, @Nullable Excerpt excerpt) {
     // The track may have waited among many, for the copy or for its archive.
-    if (shard.host().tracking().exceeded()) {
+    if (shard.host().budgets().tracking().exceeded()) {
       return;
     }
     VerdictRuns archived = excerpt == null ? null : excerpt.runs;

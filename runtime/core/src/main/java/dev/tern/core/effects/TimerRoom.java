@@ -2,7 +2,7 @@ package dev.tern.core.effects;
 
 import dev.tern.api.spi.ActorType;
 import dev.tern.core.activation.Activation;
-import dev.tern.core.shard.ByteBudget;
+import dev.tern.core.budget.ByteBudget;
 import org.jspecify.annotations.Nullable;
 
 /**

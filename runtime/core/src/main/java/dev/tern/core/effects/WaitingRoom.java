@@ -1,8 +1,8 @@
 package dev.tern.core.effects;
 
 import dev.tern.core.activation.Activation;
+import dev.tern.core.budget.ByteBudget;
 import dev.tern.core.port.Loop;
-import dev.tern.core.shard.ByteBudget;
 import dev.tern.core.shard.HostContext;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
@@ -43,10 +43,10 @@ final class WaitingRoom {
   /** {@code scales} weighs the actor's objects, which is too slow for every letter. */
   WaitingRoom(
       HostContext host, Activation activation, LongSupplier scales, BooleanSupplier triedAll) {
-    this.turns = host.retrying();
+    this.turns = host.budgets().retrying();
     this.triedAll = triedAll;
     this.loop = host.loop();
-    this.budget = host.waiting();
+    this.budget = host.budgets().waiting();
     this.activation = activation;
     this.scales = scales;
   }

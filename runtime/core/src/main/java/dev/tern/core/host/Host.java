@@ -3,6 +3,7 @@ package dev.tern.core.host;
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
+import dev.tern.core.budget.HostBudgets;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.caller.Caller;
 import dev.tern.core.caller.CallerSettings;
@@ -25,7 +26,6 @@ import dev.tern.core.recovery.RecoveryHandler;
 import dev.tern.core.recovery.RecoveryMessage;
 import dev.tern.core.schema.Catalog;
 import dev.tern.core.schema.Schema;
-import dev.tern.core.shard.ByteBudget;
 import dev.tern.core.shard.CircuitBreaker;
 import dev.tern.core.shard.CopyMemory;
 import dev.tern.core.shard.EffectTimeSlice;
@@ -65,17 +65,6 @@ import java.util.function.Consumer;
  * they share.
  */
 public final class Host implements ShardHost {
-  /**
-   * Budgets for work in flight have a floor, so that even a tiny host can take the largest call.
-   */
-  private static final long LEAST_WORKING_BYTES = 32 << 20;
-
-  /** What stays decoded is copied by each pause of the garbage collector, twice over. */
-  private static final long MOST_LINGERING_BYTES = 8 << 20;
-
-  /** Room for about 3,000 unfinished tasks. */
-  private static final long LEAST_TASK_MARK_BYTES = 2 << 20;
-
   private final HostContext context;
   private final CommitMarkGossip marks;
   private final Quarantine quarantine;
@@ -99,10 +88,7 @@ public final class Host implements ShardHost {
     this.catalog = catalog;
     exodus = new EvacuationPacer(loop, 1000 * settings.leaveS());
     long memory = settings.memoryBytes();
-    long working = Math.max(memory / 8, LEAST_WORKING_BYTES);
-    ByteBudget work = new ByteBudget(Math.max(memory / 4, LEAST_WORKING_BYTES));
-    ByteBudget waiting = work.part(memory / 8);
-    ByteBudget retrying = waiting.part(memory / 12);
+    HostBudgets budgets = HostBudgets.of(memory);
     HostStats stats = new HostStats();
     HostStandby standby = new HostStandby(loop, store, directory, cluster, catalog);
     NeedsNetwork withNeeds = new NeedsNetwork(network, store, standby.gate());
@@ -135,25 +121,12 @@ public final class Host implements ShardHost {
             new ActorFailures(loop::wallMs),
             quarantine,
             new UnjournaledKeys(loop, network, cluster),
-            new JournalMirror(
-                loop, withNeeds, cluster, Math.max(memory / 32, LEAST_WORKING_BYTES / 2)),
+            new JournalMirror(loop, withNeeds, cluster, budgets.mirroredBytes()),
             new IdleActorArena(memory * 3 / 4),
-            // A quarter for the filters in use, and as much for those that sweeps are building.
-            new ByteBudget(memory / 2),
+            budgets,
             new CopyMemory(loop, chores, memory / 4),
-            work,
-            work.part(Math.min(memory / 16, MOST_LINGERING_BYTES)),
-            work.part(2 * working),
-            work.part(memory / 16),
-            work.part(working),
-            work.part(working),
-            work.part(LEAST_WORKING_BYTES),
-            work.part(Math.max(memory / 8, LEAST_TASK_MARK_BYTES)),
-            work.part(memory / 3),
-            new WakePacer(loop, work.part(memory / 8), memory / 2),
-            waiting,
-            retrying,
-            new WakePacer(loop, retrying, memory / 2),
+            new WakePacer(loop, budgets.waking(), memory / 2),
+            new WakePacer(loop, budgets.retrying(), memory / 2),
             new Output(4096),
             settings.leaseMs(),
             settings.thresholds());
@@ -166,9 +139,7 @@ public final class Host implements ShardHost {
             withNeeds);
     slots = new HostedShards(context, settings, new Landlord());
     context.reads().afterEach(slots::makeRoom);
-    ByteBudget unanswered = work.part(LEAST_WORKING_BYTES);
-    ByteBudget watched = work.part(Math.max(memory / 16, LEAST_WORKING_BYTES));
-    door = new HostDispatcher(context, catalog, slots, callers, meters, unanswered, watched);
+    door = new HostDispatcher(context, catalog, slots, callers, meters);
     CallPrefetch calls = new CallPrefetch(loop, slots, context.resting(), door::receive);
     withNeeds.listenPlainly(
         Protocol.CALL,
@@ -240,13 +211,13 @@ public final class Host implements ShardHost {
 
   /** The bytes of tentative updates that wait in memory for their sequencers. */
   public long queuedBytes() {
-    return context.queued().usedBytes() + context.inboxes().usedBytes();
+    return context.budgets().queued().usedBytes() + context.budgets().inboxes().usedBytes();
   }
 
   /** For simulations: takes room as others' batches and writes would, or gives it back. */
   public void occupy(long inboxBytes, long unconfirmedBytes) {
-    context.inboxes().take(inboxBytes);
-    context.unconfirmed().take(unconfirmedBytes);
+    context.budgets().inboxes().take(inboxBytes);
+    context.budgets().unconfirmed().take(unconfirmedBytes);
   }
 
   /** How many actors, copies and pointers are at rest in memory. */

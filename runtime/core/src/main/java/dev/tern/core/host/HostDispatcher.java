@@ -11,6 +11,7 @@ import dev.tern.core.ActorId;
 import dev.tern.core.Limits;
 import dev.tern.core.access.AccessPolicy;
 import dev.tern.core.access.AuthorizedConnection;
+import dev.tern.core.budget.ByteBudget;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.call.UpdateReceipt;
 import dev.tern.core.data.StateQuery;
@@ -19,7 +20,6 @@ import dev.tern.core.link.ShardEnvelope;
 import dev.tern.core.link.ShardMessage;
 import dev.tern.core.port.Peer;
 import dev.tern.core.schema.Catalog;
-import dev.tern.core.shard.ByteBudget;
 import dev.tern.core.shard.CallAttempt;
 import dev.tern.core.shard.HostContext;
 import dev.tern.core.shard.HostStats;
@@ -78,15 +78,12 @@ final class HostDispatcher {
   private final OpenAttempts forwardedAttempts;
   private boolean orphansPending;
 
-  /** The budgets bound the calls in hand, and the watches. */
   HostDispatcher(
       HostContext context,
       Catalog catalog,
       HostedShards slots,
       HostCallers caller,
-      CallMeters meters,
-      ByteBudget unanswered,
-      ByteBudget watched) {
+      CallMeters meters) {
     this.context = context;
     this.catalog = catalog;
     this.slots = slots;
@@ -94,7 +91,8 @@ final class HostDispatcher {
     this.meters = meters;
     this.intake = new AdmissionQueue(context.loop(), context.stats());
     this.arrivals = new ArrivalOrder(context.loop());
-    this.desk = new StandingQueries.Desk(catalog, this::receive, watched);
+    this.desk = new StandingQueries.Desk(catalog, this::receive, context.budgets().watched());
+    ByteBudget unanswered = context.budgets().unanswered();
     this.ownAttempts =
         new OpenAttempts(context.loop(), context.stats(), CallMessage.REPLY_WITHIN_MS, unanswered);
     this.forwardedAttempts =

@@ -1,7 +1,7 @@
 package dev.tern.core.ownership;
 
 import dev.tern.api.spi.Answer;
-import dev.tern.core.shard.ByteBudget;
+import dev.tern.core.budget.ByteBudget;
 import dev.tern.core.shard.CallAttempt;
 import dev.tern.core.shard.Shard;
 
@@ -28,7 +28,7 @@ final class LargeUpdates {
     if (shard.storeTrouble() != null) {
       return true;
     }
-    ByteBudget budget = shard.host().updating();
+    ByteBudget budget = shard.host().budgets().updating();
     if (heldBytes == 0) {
       if (budget.exceeded()) {
         attempt.refuse(
@@ -44,7 +44,7 @@ final class LargeUpdates {
   }
 
   void end() {
-    shard.host().updating().take(-heldBytes);
+    shard.host().budgets().updating().take(-heldBytes);
     heldBytes = 0;
   }
 

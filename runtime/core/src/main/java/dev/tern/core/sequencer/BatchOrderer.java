@@ -294,7 +294,7 @@ final class BatchOrderer {
   }
 
   private boolean storeIsBehind() {
-    return shard.batchFull() || shard.host().unconfirmed().halfUsed();
+    return shard.batchFull() || shard.host().budgets().unconfirmed().halfUsed();
   }
 
   private boolean singly() {

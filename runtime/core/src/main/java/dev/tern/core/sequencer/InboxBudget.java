@@ -1,9 +1,9 @@
 package dev.tern.core.sequencer;
 
 import dev.tern.core.ActorId;
+import dev.tern.core.budget.BudgetShare;
+import dev.tern.core.budget.ByteBudget;
 import dev.tern.core.link.ShardMessage.Received;
-import dev.tern.core.shard.BudgetShare;
-import dev.tern.core.shard.ByteBudget;
 import dev.tern.core.shard.Shard;
 
 /**
@@ -53,7 +53,7 @@ public final class InboxBudget {
   InboxBudget(Shard shard, ActorId id) {
     this.shard = shard;
     this.id = id;
-    this.budget = shard.host().inboxes();
+    this.budget = shard.host().budgets().inboxes();
     this.held = new BudgetShare(budget);
   }
 
@@ -142,7 +142,7 @@ public final class InboxBudget {
     return isShort(from, ASSURED_BYTES)
         && (from.awaitsBuildAt == Long.MAX_VALUE || !isCrowded())
         && (weightBytes(batch) <= LARGE_BATCH_BYTES || budget.excessBytes() < budget.limitBytes())
-        && !shard.host().unconfirmed().halfUsed()
+        && !shard.host().budgets().unconfirmed().halfUsed()
         && shard.storeTrouble() == null;
   }
 

@@ -158,7 +158,7 @@ public final class CommitPipeline {
 
   void grew(int bytes) {
     openBytes += bytes;
-    host.unconfirmed().take(bytes);
+    host.budgets().unconfirmed().take(bytes);
     scheduleSeal();
   }
 
@@ -242,7 +242,7 @@ public final class CommitPipeline {
                 shards.subList(first, i + 1),
                 last ? outputs : new OutputGate());
         flights.add(flight);
-        host.unconfirmed().take(packed.size());
+        host.budgets().unconfirmed().take(packed.size());
         send(flight);
         first = i + 1;
         writes = false;
@@ -377,7 +377,7 @@ public final class CommitPipeline {
   /** A miscount ends the epochs of the shards that were counted, and the lane goes on. */
   private void giveBack(long bytes, List<Shard> counted) {
     try {
-      host.unconfirmed().take(-bytes);
+      host.budgets().unconfirmed().take(-bytes);
     } catch (Check.Failed e) {
       counted.forEach(shard -> shard.fail(e));
     }

@@ -1,6 +1,7 @@
 package dev.tern.core.shard;
 
 import dev.tern.api.spi.Answer;
+import dev.tern.core.budget.ByteBudget;
 import dev.tern.core.port.Loop;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;

@@ -3,6 +3,8 @@ package dev.tern.core.shard;
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
+import dev.tern.core.budget.ByteBudget;
+import dev.tern.core.budget.HostBudgets;
 import dev.tern.core.cluster.Cluster;
 import dev.tern.core.cluster.RegionClock;
 import dev.tern.core.directory.Directory;
@@ -21,21 +23,8 @@ import dev.tern.core.store.Store;
  *
  * @param ofLookUps and {@code ofClaims} tell whether the directory has stopped answering them
  * @param resting holds the actors that are idle in memory
- * @param keyFilters bounds the filters of stored keys, which take their room from the idle actors
- * @param copyMemory bounds the copies that cannot rest, which take their room from them too
- * @param work is all the budgets below, and those of calls and watches. What they take beyond its
- *     limit they take from the idle actors, so that the host as a whole keeps to its memory.
- * @param lingering bounds the large actors that stay decoded between calls
- * @param updating bounds the large actors whose updates await the store; beyond it more are refused
- * @param queued bounds the tentative updates held in memory; beyond it they spill to the journal
- * @param inboxes bounds the batches that sequencers have yet to save; beyond it more are dropped
- * @param unconfirmed bounds the writes that wait for the store; beyond it updates are refused
- * @param tracking bounds the tracks that wait, and the verdicts on their way to clients; beyond it
- *     tracks are dropped
- * @param taskMarks bounds the tasks that are unfinished; beyond it new ones are refused
- * @param ticking bounds the actors that ticks and timers keep awake; beyond it they get alarms
- * @param waiting bounds the actors that letters and trades keep awake; beyond it they rest
- * @param retrying is the part of that into which {@code retries} wakes them again
+ * @param copyMemory bounds the copies that cannot rest, which take their room from the idle actors
+ * @param retries wakes actors again whose letters or trades wait
  * @param scratch for encoding within one call, never across a callback
  * @param leaseMs the term of a lease, or 0 for none; see {@link EpochLease#leased}
  */
@@ -63,20 +52,9 @@ public record HostContext(
     UnjournaledKeys unjournaledKeys,
     JournalMirror mirror,
     IdleActorArena resting,
-    ByteBudget keyFilters,
+    HostBudgets budgets,
     CopyMemory copyMemory,
-    ByteBudget work,
-    ByteBudget lingering,
-    ByteBudget updating,
-    ByteBudget queued,
-    ByteBudget inboxes,
-    ByteBudget unconfirmed,
-    ByteBudget tracking,
-    ByteBudget taskMarks,
-    ByteBudget ticking,
     WakePacer wakes,
-    ByteBudget waiting,
-    ByteBudget retrying,
     WakePacer retries,
     Output scratch,
     long leaseMs,
@@ -84,6 +62,22 @@ public record HostContext(
   /** A state as an object that runs on this host. */
   public LiveState instantiate(ActorType<?> type, ActorId id, byte[] state, long version) {
     return new LiveState(type, id, state, version, this::deployed, scratch, failures);
+  }
+
+  public ByteBudget ticking() {
+    return budgets.ticking();
+  }
+
+  public ByteBudget tracking() {
+    return budgets.tracking();
+  }
+
+  public ByteBudget keyFilters() {
+    return budgets.keyFilters();
+  }
+
+  public ByteBudget work() {
+    return budgets.work();
   }
 
   public RegionClock regionClock() {

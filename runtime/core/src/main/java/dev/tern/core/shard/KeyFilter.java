@@ -1,5 +1,7 @@
 package dev.tern.core.shard;
 
+import dev.tern.core.budget.ByteBudget;
+
 /**
  * Knows of every key that a shard has stored, and mistakes few others for one.
  *

@@ -232,7 +232,7 @@ public final class OutcomeStore {
     HostContext host = shard.host();
     // Fewer on a host of under a megabyte, so that the simulator's filters grow too.
     int firstKeys = Math.clamp(host.resting().limitBytes() >> 7, 4, 4096);
-    return new KeyFilter(host.keyFilters(), host.stats(), firstKeys);
+    return new KeyFilter(host.budgets().keyFilters(), host.stats(), firstKeys);
   }
 
   /** A key that compares by content. */

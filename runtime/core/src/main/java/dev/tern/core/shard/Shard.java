@@ -6,6 +6,8 @@ import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
 import dev.tern.core.Check;
 import dev.tern.core.Limits;
+import dev.tern.core.budget.BudgetShare;
+import dev.tern.core.budget.HostBudgets;
 import dev.tern.core.link.ShardMessage;
 import dev.tern.core.port.Result;
 import dev.tern.core.store.Commit;
@@ -85,7 +87,7 @@ public final class Shard {
     this.witnesses = host.marks().witnessesOf(this, fence.coldStart());
     this.exit = new ShardExit(this);
     this.missedPushes = new MissedPushes(this);
-    this.tracking = new BudgetShare(host.tracking());
+    this.tracking = new BudgetShare(host.budgets().tracking());
   }
 
   /** Reads what the shard stores about itself, and finds whose entries lie in its outbox. */
@@ -165,7 +167,7 @@ public final class Shard {
     return witnesses;
   }
 
-  /** This epoch's part of {@link HostContext#tracking}. */
+  /** This epoch's part of {@link HostBudgets#tracking}. */
   public BudgetShare tracking() {
     return tracking;
   }
@@ -230,7 +232,9 @@ public final class Shard {
 
   /** Null unless so many writes wait for the store that even tentative ones must be refused. */
   public Answer.@Nullable Refused backlog() {
-    return host.unconfirmed().exceeded() || batchFull() ? StoreRefusals.TOO_MANY_WRITES : null;
+    return host.budgets().unconfirmed().exceeded() || batchFull()
+        ? StoreRefusals.TOO_MANY_WRITES
+        : null;
   }
 
   /** Whether whatever can wait for the next batch should. */

@@ -3,6 +3,7 @@ package dev.tern.core.shard;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
+import dev.tern.core.budget.BudgetShare;
 import dev.tern.core.store.Commit;
 import dev.tern.core.store.Store;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -30,7 +31,7 @@ public final class StoredCopies {
 
   StoredCopies(Shard shard) {
     this.shard = shard;
-    this.memory = new BudgetShare(shard.host().keyFilters());
+    this.memory = new BudgetShare(shard.host().budgets().keyFilters());
   }
 
   /** Takes up a stored entry, and returns whether it is a page of the list. */

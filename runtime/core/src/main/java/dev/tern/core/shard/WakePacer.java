@@ -1,6 +1,7 @@
 package dev.tern.core.shard;
 
 import dev.tern.core.Limits;
+import dev.tern.core.budget.ByteBudget;
 import dev.tern.core.port.Loop;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;

@@ -3,10 +3,10 @@
  * under the shard's epoch. Nothing that depends on a write, or on still being the owner, leaves
  * before a commit or fence check that began after it has succeeded.
  *
- * <p>{@code Shard} checks that batches are confirmed in order and only once sealed, and {@code
- * ByteBudget} that no more is given back than was taken. A failed check ends the epoch, so that
- * what waits at the gate never leaves. What an output depends on is known only to the code that
- * holds it, so the simulator tests that, by killing nodes just after they have sent something.
+ * <p>{@code Shard} checks that batches are confirmed in order and only once sealed. A failed check
+ * ends the epoch, so that what waits at the gate never leaves. What an output depends on is known
+ * only to the code that holds it, so the simulator tests that, by killing nodes just after they
+ * have sent something.
  */
 @NullMarked
 package dev.tern.core.shard;

@@ -1,8 +1,8 @@
 package dev.tern.core.task;
 
 import dev.tern.core.ActorId;
-import dev.tern.core.shard.BudgetShare;
-import dev.tern.core.shard.ByteBudget;
+import dev.tern.core.budget.BudgetShare;
+import dev.tern.core.budget.ByteBudget;
 import dev.tern.core.shard.Shard;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -39,7 +39,7 @@ final class TaskMarks {
 
   TaskMarks(Shard shard) {
     this.shard = shard;
-    this.memory = new BudgetShare(shard.host().taskMarks());
+    this.memory = new BudgetShare(shard.host().budgets().taskMarks());
   }
 
   @Nullable MarkedTask get(TaskName name) {
@@ -52,7 +52,7 @@ final class TaskMarks {
     if (get(name) != null || (nested && ofActorBytes < 2 * ROOM_BYTES)) {
       return true;
     }
-    ByteBudget ofHost = shard.host().taskMarks();
+    ByteBudget ofHost = shard.host().budgets().taskMarks();
     return !ofHost.exceeded() && ofActorBytes < (ofHost.halfUsed() ? MODEST_BYTES : ROOM_BYTES);
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
+import dev.tern.core.budget.ByteBudget;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 

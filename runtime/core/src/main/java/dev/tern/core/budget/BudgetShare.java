@@ -1,4 +1,4 @@
-package dev.tern.core.shard;
+package dev.tern.core.budget;
 
 /**
  * What one holder, such as an epoch, has taken from a {@link ByteBudget}. All goes back at its end.

@@ -1,4 +1,4 @@
-package dev.tern.core.shard;
+package dev.tern.core.budget;
 
 import dev.tern.core.Check;
 import org.jspecify.annotations.Nullable;
