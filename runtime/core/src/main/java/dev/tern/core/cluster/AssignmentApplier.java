@@ -11,7 +11,6 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns assignments into what this host's {@link ShardHost} must acquire, expect and release. */
@@ -40,6 +39,9 @@ final class AssignmentApplier {
   /** By when the shard's last owner will have stopped giving tentative answers. */
   private final long[] rivalledUntilMs = new long[Limits.SHARDS];
 
+  /** Those that the assignment gives to this host, until it closes. */
+  private final boolean[] wanted = new boolean[Limits.SHARDS];
+
   private final long[] workAtSample = new long[Limits.SHARDS];
   private final boolean[] sampled = new boolean[Limits.SHARDS];
   private final Map<Address, List<Integer>> toTell = new LinkedHashMap<>();
@@ -59,9 +61,12 @@ final class AssignmentApplier {
   void apply(Assignment next) {
     Assignment before = assignment;
     assignment = next;
+    for (int shard = 0; shard < Limits.SHARDS; shard++) {
+      wanted[shard] = !closed && self.equals(next.owner(shard));
+    }
     boolean expecting = false;
     for (int shard = 0; shard < Limits.SHARDS; shard++) {
-      if (wanted(shard)) {
+      if (wanted[shard]) {
         awaitLeases(shard, before);
         take(shard);
         expecting |= expectedIn[shard] == next.number();
@@ -101,8 +106,12 @@ final class AssignmentApplier {
   }
 
   boolean servesAll() {
-    return IntStream.range(0, Limits.SHARDS)
-        .allMatch(shard -> !wanted(shard) || tenant.serves(shard));
+    for (int shard = 0; shard < Limits.SHARDS; shard++) {
+      if (wanted[shard] && !tenant.serves(shard)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /**
@@ -138,10 +147,6 @@ final class AssignmentApplier {
       sampled[shard] = served;
     }
     return loads;
-  }
-
-  private boolean wanted(int shard) {
-    return !closed && self.equals(assignment.owner(shard));
   }
 
   /** Whether another host may still be giving tentative answers for a shard that this one holds. */
@@ -220,7 +225,7 @@ final class AssignmentApplier {
 
   private void letGo(int shard) {
     states[shard] = State.NONE;
-    if (wanted(shard)) {
+    if (wanted[shard]) {
       acquire(shard);
     } else {
       tellNextOwner(shard);

@@ -3,12 +3,13 @@ package dev.tern.core.cluster;
 import dev.tern.core.Limits;
 import dev.tern.core.port.Address;
 import dev.tern.core.store.Store;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.IntFunction;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,22 +20,18 @@ import org.jspecify.annotations.Nullable;
  */
 final class AssignmentDraft {
   private final CoordinatorRecord last;
-  private final @Nullable Address[] owners = new Address[Limits.SHARDS];
-  private final @Nullable Address[] homes = new Address[Limits.SHARDS];
 
-  private boolean rehomed;
+  /** Only what has been set. A draft is begun ten times a second, and seldom changes anything. */
+  private final Map<Integer, @Nullable Address> owners = new HashMap<>();
+
+  private final Map<Integer, Address> homes = new HashMap<>();
 
   AssignmentDraft(CoordinatorRecord last) {
     this.last = last;
-    for (int shard = 0; shard < Limits.SHARDS; shard++) {
-      int home = last.homes().get(shard);
-      owners[shard] = last.assignment().ownerAddress(shard);
-      homes[shard] = home == ShardMap.NONE ? null : last.homeHosts().get(home);
-    }
   }
 
   @Nullable Address owner(int shard) {
-    return owners[shard];
+    return owners.containsKey(shard) ? owners.get(shard) : last.assignment().ownerAddress(shard);
   }
 
   @Nullable Member lastOwner(int shard) {
@@ -42,25 +39,56 @@ final class AssignmentDraft {
   }
 
   @Nullable Address home(int shard) {
-    return homes[shard];
+    int position = last.homes().get(shard);
+    return homes.getOrDefault(
+        shard, position == ShardMap.NONE ? null : last.homeHosts().get(position));
   }
 
   void setOwner(int shard, @Nullable Address owner) {
-    owners[shard] = owner;
+    owners.put(shard, owner);
   }
 
   void setHome(int shard, Address home) {
-    rehomed |= !home.equals(homes[shard]);
-    homes[shard] = home;
+    if (!home.equals(home(shard))) {
+      homes.put(shard, home);
+    }
   }
 
   /** Whether any shard has a new owner or a new home. */
   boolean changed() {
-    return rehomed || IntStream.range(0, Limits.SHARDS).anyMatch(this::moved);
+    return !homes.isEmpty() || owners.keySet().stream().anyMatch(this::moved);
   }
 
   boolean moved(int shard) {
-    return !Objects.equals(owners[shard], last.assignment().ownerAddress(shard));
+    return !Objects.equals(owner(shard), last.assignment().ownerAddress(shard));
+  }
+
+  /** Whether the last assignment gave every shard to one of these. */
+  boolean wasOwnedBy(Set<Address> hosts) {
+    Assignment before = last.assignment();
+    return before.owners().runStarts().allMatch(it -> hosts.contains(before.ownerAddress(it)));
+  }
+
+  /** Each shard's owner, as a position among the hosts. */
+  int[] ownersAmong(List<Address> hosts) {
+    List<Address> before = last.assignment().members().stream().map(Member::address).toList();
+    return among(hosts, last.assignment().owners(), before, owners);
+  }
+
+  /** Each shard's home, as a position among the hosts. */
+  int[] homesAmong(List<Address> hosts) {
+    return among(hosts, last.homes(), last.homeHosts(), homes);
+  }
+
+  private static int[] among(
+      List<Address> hosts,
+      ShardMap before,
+      List<Address> hostsBefore,
+      Map<Integer, ? extends @Nullable Address> changes) {
+    ToIntFunction<@Nullable Address> position = positionAmong(hosts);
+    int[] positions = before.renumbered(at -> position.applyAsInt(hostsBefore.get(at)));
+    changes.forEach((shard, host) -> positions[shard] = position.applyAsInt(host));
+    return positions;
   }
 
   /**
@@ -85,7 +113,12 @@ final class AssignmentDraft {
             });
     Assignment next =
         new Assignment(region, number, members, positions, givers, ownedSince, rivals);
-    List<Address> homeHosts = Arrays.stream(homes).filter(Objects::nonNull).distinct().toList();
+    List<Address> homeHosts =
+        IntStream.range(0, Limits.SHARDS)
+            .mapToObj(this::home)
+            .filter(Objects::nonNull)
+            .distinct()
+            .toList();
     return new CoordinatorRecord(
         last.token(),
         last.topology(),
@@ -110,11 +143,17 @@ final class AssignmentDraft {
     return giver != null && moved(shard) && letsGo.contains(giver) ? giver.address() : null;
   }
 
-  static ShardMap positions(List<Address> hosts, IntFunction<@Nullable Address> hostOfShard) {
+  private static ShardMap positions(
+      List<Address> hosts, IntFunction<@Nullable Address> hostOfShard) {
+    ToIntFunction<@Nullable Address> position = positionAmong(hosts);
+    return ShardMap.of(shard -> position.applyAsInt(hostOfShard.apply(shard)));
+  }
+
+  private static ToIntFunction<@Nullable Address> positionAmong(List<Address> hosts) {
     Map<Address, Integer> positions = new HashMap<>();
     for (int i = 0; i < hosts.size(); i++) {
       positions.put(hosts.get(i), i);
     }
-    return ShardMap.of(shard -> positions.getOrDefault(hostOfShard.apply(shard), ShardMap.NONE));
+    return host -> positions.getOrDefault(host, ShardMap.NONE);
   }
 }

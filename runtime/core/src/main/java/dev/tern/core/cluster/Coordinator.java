@@ -387,15 +387,17 @@ final class Coordinator {
         keepers.add(entry.address());
       }
     }
-    boolean orphans = false;
+    if (layout.wasOwnedBy(keepers)) {
+      drainPacer.forgetHeirs();
+      return false;
+    }
     for (int shard = 0; shard < Limits.SHARDS; shard++) {
       Address heir = drainPacer.takeHeir(shard, takers);
       if (!keepers.contains(layout.owner(shard))) {
         layout.setOwner(shard, heir);
-        orphans = true;
       }
     }
-    if (orphans && !takers.isEmpty()) {
+    if (!takers.isEmpty()) {
       balancer.place(layout, takers);
       for (FailureDetector.Entry entry : roll.entries()) {
         if (entry.draining && !entry.stalled && !roll.benched(entry)) {
@@ -404,7 +406,7 @@ final class Coordinator {
         }
       }
     }
-    return orphans && !takers.isEmpty();
+    return !takers.isEmpty();
   }
 
   private CoordinatorRecord draft(CoordinatorRecord last, AssignmentDraft layout, int region) {

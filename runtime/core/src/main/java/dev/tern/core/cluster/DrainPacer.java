@@ -32,13 +32,16 @@ final class DrainPacer {
   private static final double LEAST_STEP_PER_S = 200;
 
   /** Where each shard that was held back is to go, so that its heir gets one run and not many. */
-  private final @Nullable Address[] heirs = new Address[Limits.SHARDS];
+  private final Map<Integer, @Nullable Address> heirs = new HashMap<>();
 
   /** The heir that was chosen for a shard, if it can still take it. It is told only once. */
   @Nullable Address takeHeir(int shard, List<Address> takers) {
-    Address heir = heirs[shard];
-    heirs[shard] = null;
+    Address heir = heirs.remove(shard);
     return heir != null && takers.contains(heir) ? heir : null;
+  }
+
+  void forgetHeirs() {
+    heirs.clear();
   }
 
   /** Undoes all but this step's part of the moves away from a host. */
@@ -63,7 +66,7 @@ final class DrainPacer {
       if (leftPerS > 0) {
         leftPerS -= workPerS.applyAsDouble(shard);
       } else {
-        heirs[shard] = layout.owner(shard);
+        heirs.put(shard, layout.owner(shard));
         layout.setOwner(shard, host.address());
       }
     }

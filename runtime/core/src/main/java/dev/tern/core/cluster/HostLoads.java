@@ -2,6 +2,7 @@ package dev.tern.core.cluster;
 
 import dev.tern.core.Limits;
 import dev.tern.core.port.Address;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -41,8 +42,8 @@ final class HostLoads {
   private final double[] workPerS;
   private final Predicate<Address> pressed;
   private final double ballast;
-  private final int[] owners = new int[Limits.SHARDS];
-  private final int[] homes = new int[Limits.SHARDS];
+  private final int[] owners;
+  private final int[] homes;
   private final boolean[] pinned = new boolean[Limits.SHARDS];
   private final double[] loads;
   private final double[] residentLoads;
@@ -71,18 +72,18 @@ final class HostLoads {
     this.ceilingsPerS = new double[hosts.size()];
     this.setAside = new boolean[hosts.size()];
     this.poolSize = hosts.size();
-    Arrays.setAll(homes, AssignmentDraft.positions(hosts, layout::home)::get);
-    Arrays.setAll(owners, AssignmentDraft.positions(hosts, layout::owner)::get);
+    this.homes = layout.homesAmong(hosts);
+    this.owners = layout.ownersAmong(hosts);
+    List<Integer> warm = new ArrayList<>();
     for (int shard = 0; shard < Limits.SHARDS; shard++) {
       poolLoad += weight(shard);
       count(shard, 1);
+      if (workPerS[shard] >= HOT_PER_S * WARM_SHARE && owners[shard] != ShardMap.NONE) {
+        warm.add(shard);
+      }
     }
-    IntStream.range(0, Limits.SHARDS)
-        .filter(
-            shard -> workPerS[shard] >= HOT_PER_S * WARM_SHARE && owners[shard] != ShardMap.NONE)
-        .boxed()
-        .sorted(Comparator.comparingDouble(shard -> -workPerS[shard]))
-        .forEachOrdered(shard -> pinIfHot(shard, wereSetAside.contains(hosts.get(owners[shard]))));
+    warm.sort(Comparator.comparingDouble(shard -> -workPerS[shard]));
+    warm.forEach(shard -> pinIfHot(shard, wereSetAside.contains(hosts.get(owners[shard]))));
   }
 
   private void pinIfHot(int shard, boolean wasSetAside) {
@@ -113,11 +114,12 @@ final class HostLoads {
 
   /** Whether any pressed host has a shard that could move. */
   private boolean needsRelief() {
-    return IntStream.range(0, Limits.SHARDS)
-        .filter(shard -> !pinned[shard])
-        .map(shard -> owners[shard])
-        .distinct()
-        .anyMatch(host -> pressed.test(hosts.get(host)));
+    boolean[] hasMovable = new boolean[hosts()];
+    for (int shard = 0; shard < Limits.SHARDS; shard++) {
+      hasMovable[owners[shard]] |= !pinned[shard];
+    }
+    return IntStream.range(0, hosts())
+        .anyMatch(host -> hasMovable[host] && pressed.test(hosts.get(host)));
   }
 
   /** Whether the host is still within that bound. The last shard that it gains may exceed it. */

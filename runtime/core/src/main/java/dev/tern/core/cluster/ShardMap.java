@@ -6,6 +6,7 @@ import dev.tern.api.spi.Output;
 import dev.tern.core.Limits;
 import java.util.Arrays;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 
 /** For each shard a position in some list, or {@link #NONE}. Immutable, and run-length encoded. */
 final class ShardMap {
@@ -14,8 +15,15 @@ final class ShardMap {
 
   private final int[] positions;
 
+  /** The first shard of each run of shards that have the same position. */
+  private final int[] runStarts;
+
   private ShardMap(int[] positions) {
     this.positions = positions;
+    this.runStarts =
+        IntStream.range(0, Limits.SHARDS)
+            .filter(shard -> shard == 0 || positions[shard] != positions[shard - 1])
+            .toArray();
   }
 
   static ShardMap of(IntUnaryOperator positionOfShard) {
@@ -26,6 +34,25 @@ final class ShardMap {
 
   int get(int shard) {
     return positions[shard];
+  }
+
+  IntStream runStarts() {
+    return IntStream.of(runStarts);
+  }
+
+  /** Each shard's position in another list. */
+  int[] renumbered(IntUnaryOperator newPosition) {
+    int[] renumbered = new int[Limits.SHARDS];
+    for (int run = 0; run < runStarts.length; run++) {
+      int old = positions[runStarts[run]];
+      Arrays.fill(
+          renumbered, runStarts[run], endOf(run), old == NONE ? NONE : newPosition.applyAsInt(old));
+    }
+    return renumbered;
+  }
+
+  private int endOf(int run) {
+    return run + 1 < runStarts.length ? runStarts[run + 1] : Limits.SHARDS;
   }
 
   static ShardMap read(Input in, int listSize) {
@@ -43,12 +70,8 @@ final class ShardMap {
   }
 
   void write(Output out) {
-    int from = 0;
-    for (int to = 1; to <= Limits.SHARDS; to++) {
-      if (to == Limits.SHARDS || positions[to] != positions[from]) {
-        out.writeVarLong(to - from).writeVarLong(positions[from] + 1L);
-        from = to;
-      }
+    for (int run = 0; run < runStarts.length; run++) {
+      out.writeVarLong(endOf(run) - runStarts[run]).writeVarLong(positions[runStarts[run]] + 1L);
     }
   }
 }

@@ -30,6 +30,10 @@ final class HostedShards {
   private final CommitPipeline[] lanes;
   private final FenceFailureLatch doubt;
   private final @Nullable ShardLifecycle[] slots = new ShardLifecycle[Limits.SHARDS];
+
+  /** Found ready, and serving ever since. Each heartbeat asks after every shard. */
+  private final boolean[] knownReady = new boolean[Limits.SHARDS];
+
   private int evictionHand;
   private long evictionsForRoom;
   private int tidyHand;
@@ -52,7 +56,12 @@ final class HostedShards {
     ShardLifecycle slot = slots[shard];
     if (slot == null) {
       slot =
-          new ShardLifecycle(context, lanes[Store.groupOf(shard, lanes.length)], shard, landlord);
+          new ShardLifecycle(
+              context,
+              lanes[Store.groupOf(shard, lanes.length)],
+              shard,
+              landlord,
+              () -> knownReady[shard] = false);
       slots[shard] = slot;
     }
     return slot;
@@ -61,6 +70,14 @@ final class HostedShards {
   /** The shard's contents, if it is taking calls here. */
   @Nullable OpenShard serving(int shard) {
     return slots[shard] instanceof ShardLifecycle slot ? slot.serving() : null;
+  }
+
+  /** Whether the shard is taking calls here, and is {@link OpenShard#ready}. */
+  boolean ready(int shard) {
+    if (!knownReady[shard]) {
+      knownReady[shard] = serving(shard) instanceof OpenShard openShard && openShard.ready();
+    }
+    return knownReady[shard];
   }
 
   Stream<OpenShard> serving() {
@@ -91,8 +108,8 @@ final class HostedShards {
   }
 
   private boolean anyStalled(long nowMs) {
-    for (ShardLifecycle slot : slots) {
-      if (slot != null && slot.stalled(nowMs)) {
+    for (int shard = 0; shard < Limits.SHARDS; shard++) {
+      if (!ready(shard) && slots[shard] instanceof ShardLifecycle slot && slot.stalled(nowMs)) {
         return true;
       }
     }

@@ -49,6 +49,7 @@ final class ShardLifecycle {
   private final CommitPipeline pipeline;
   private final int number;
   private final Landlord landlord;
+  private final Runnable onStopServing;
   private final ArrayDeque<Early> early = new ArrayDeque<>(1);
 
   private long assignment;
@@ -73,11 +74,17 @@ final class ShardLifecycle {
 
   long work;
 
-  ShardLifecycle(HostContext context, CommitPipeline pipeline, int number, Landlord landlord) {
+  ShardLifecycle(
+      HostContext context,
+      CommitPipeline pipeline,
+      int number,
+      Landlord landlord,
+      Runnable onStopServing) {
     this.context = context;
     this.pipeline = pipeline;
     this.number = number;
     this.landlord = landlord;
+    this.onStopServing = onStopServing;
   }
 
   /** The shard's contents, if it is taking calls. */
@@ -147,12 +154,14 @@ final class ShardLifecycle {
       last.missedPushes().unsaved().handOver();
     }
     releases.add(released);
+    onStopServing.run();
     last.afterOutputs(() -> close(last));
     last.schedule(RELEASE_WITHIN_MS, () -> close(last));
   }
 
   private void giveUp() {
     wanted = false;
+    onStopServing.run();
     expectedUntilMs = Long.MIN_VALUE;
     while (!early.isEmpty()) {
       early.remove().turn().accept(null);
@@ -228,6 +237,7 @@ final class ShardLifecycle {
     unfencedSinceMs = context.loop().millis();
     shard = null;
     openShard = null;
+    onStopServing.run();
     context.marks().remove(ended);
     landlord.closed();
     context.loop().scheduleMs(releases.isEmpty() ? RETAKE_MS : 0, this::fence);
