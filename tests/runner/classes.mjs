@@ -10,7 +10,11 @@ export const RUNNER_MODULE = 'tests/runner';
 const VIRTUAL_TIME_MODULES = new Set([
   'sdk/api', 'sdk/codegen', 'sdk/testkit', 'runtime/core', 'runtime/recovery', 'tools/simulator', 'examples/lanternfall',
 ]);
-const TEST_ANNOTATION = /^\s*@(Test|ParameterizedTest|RepeatedTest|TestFactory|TestTemplate|Property|Example|FuzzTest)\b/m;
+/** As on a node. With less inlining, the optimizing compiler has half the work, and it is half of a simulation's. */
+const LESS_INLINING = ['-XX:FreqInlineSize=120', '-XX:InlineSmallCode=1000', '-XX:MaxInlineLevel=9'];
+const TEST_ANNOTATION = /^\s*@(Test|ParameterizedTest|RepeatedTest|TestFactory|TestTemplate|Property|Example|FuzzTest)\b/gm;
+/** The cases of a class with any of these may share a cluster, or rely on their order. */
+const SHARING = /@BeforeAll|PER_CLASS|@TestMethodOrder/;
 
 /**
  * @typedef {object} TestClass
@@ -18,6 +22,7 @@ const TEST_ANNOTATION = /^\s*@(Test|ParameterizedTest|RepeatedTest|TestFactory|T
  * @property {string} selector the full name, perhaps with `#method`
  * @property {string} module
  * @property {boolean} virtual
+ * @property {number} mostParts into how many it can be split, each for a JVM of its own
  */
 
 const pomOf = (/** @type {string} */ module) => readFileSync(join(ROOT, module, 'pom.xml'), 'utf8');
@@ -48,8 +53,10 @@ export function findClasses() {
       const name = selector.slice(selector.lastIndexOf('.') + 1);
       const text = readFileSync(file, 'utf8');
       if (new RegExp(`^(public )?(abstract class|@?interface) ${name}\\b`, 'm').test(text)) return [];
-      if (!/(Test|IT)$/.test(name) && !TEST_ANNOTATION.test(text)) return [];
-      return [{ name, selector, module, virtual: VIRTUAL_TIME_MODULES.has(module) && !name.endsWith('IT') }];
+      const cases = text.match(TEST_ANNOTATION)?.length ?? 0;
+      if (!/(Test|IT)$/.test(name) && cases === 0) return [];
+      const virtual = VIRTUAL_TIME_MODULES.has(module) && !name.endsWith('IT');
+      return [{ name, selector, module, virtual, mostParts: SHARING.test(text) ? 1 : Math.max(1, cases) }];
     });
   });
 }
@@ -64,7 +71,7 @@ export function classesNamed(classes, pattern) {
   const regex = new RegExp(`^${type.replace(/[^\w*]/g, '\\$&').replaceAll('*', '.*')}$`);
   const found = classes.filter(({ name, selector }) => regex.test(name) || regex.test(selector));
   if (found.length === 0) throw new Error(`no test class is named ${type}`);
-  return method ? found.map((it) => ({ ...it, selector: `${it.selector}#${method}` })) : found;
+  return method ? found.map((it) => ({ ...it, selector: `${it.selector}#${method}`, mostParts: 1 })) : found;
 }
 
 /**
@@ -72,7 +79,7 @@ export function classesNamed(classes, pattern) {
  * @param {TestClass} testClass
  * @param {string[]} firstOnClasspath
  */
-export function javaArguments({ name, module }, firstOnClasspath = []) {
+export function javaArguments({ name, module, virtual }, firstOnClasspath = []) {
   const target = join(ROOT, module, 'target');
   const [version] = tagsOf(pomOf('.'), 'version');
   const [common = ''] = tagsOf(pomOf('.'), 'argLine');
@@ -86,7 +93,7 @@ export function javaArguments({ name, module }, firstOnClasspath = []) {
     join(ROOT, RUNNER_MODULE, 'target/classes'),
   ];
   return [
-    '-ea', '-Xmx4g', '-XX:+UseG1GC', ...own.replace(/\$\{argLine\}/, common).split(' '),
+    '-ea', '-Xmx4g', '-XX:+UseG1GC', ...(virtual ? LESS_INLINING : []), ...own.replace(/\$\{argLine\}/, common).split(' '),
     `-Dtern.home=${ROOT}`, `-Dtern.archive=${join(target, `tern-${version}.tar.gz`)}`,
     '-cp', classpath.join(delimiter), 'dev.tern.runner.JUnitWorker',
   ];

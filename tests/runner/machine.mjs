@@ -1,12 +1,14 @@
-// Divides the cores and memory that this process may use between the two pools of tests.
+// Divides the cores and memory that this process may use between the pools of tests.
 import { readFileSync } from 'node:fs';
 import { availableParallelism, totalmem } from 'node:os';
 
 const GIB = 2 ** 30;
 const REAL_TIME_SHARE = 5 / 8;
-const REAL_TIME_LANE = { cores: 4, bytes: 8 * GIB };
+/** A lane in real time has 4 cores, or as few as 2 while those are mostly idle. */
+const REAL_TIME_LANE = { cores: 4, fewestCores: 2, bytes: 6 * GIB };
 const VIRTUAL_TIME_LANE = { cores: 1.5, bytes: 4 * GIB };
 const MIN_CORES_TO_SPLIT = 8;
+const MS_A_TICK = 10;
 
 /**
  * Put before a command, gives it only the time that nothing else wants. Linux shares time between
@@ -22,7 +24,16 @@ export const boundTo = (/** @type {Machine} */ { cpus }) => (cpus.length > 0 ? [
  * @property {number} cores
  * @property {number} bytes
  * @property {number[]} cpus their numbers, or none if a process cannot be bound to some of them
+ *
+ * @typedef {'lone' | 'real' | 'virtual'} Kind
  */
+
+/** @type {Machine} */
+export const NO_CORES = { cores: 0, bytes: 0, cpus: [] };
+
+/** @returns {Machine} */
+export const joined = (/** @type {Machine} */ a, /** @type {Machine} */ b) =>
+  ({ cores: a.cores + b.cores, bytes: a.bytes + b.bytes, cpus: [...a.cpus, ...b.cpus] });
 
 function readOrEmpty(/** @type {string} */ path) {
   try {
@@ -45,6 +56,12 @@ export function thisMachine() {
   return { cores, bytes, cpus: cpus.length === cores ? cpus : [] };
 }
 
+/** The time that these cores have spent idle. Time that a hypervisor took, or that waited for a disk, is not idle. */
+export function idleMs(/** @type {number[]} */ cpus) {
+  const lines = cpus.length > 0 ? readFileSync('/proc/stat', 'utf8').split('\n').map((line) => line.split(' ')) : [];
+  return lines.filter(([name]) => cpus.some((cpu) => name === `cpu${cpu}`)).reduce((sum, fields) => sum + MS_A_TICK * Number(fields[4]), 0);
+}
+
 /**
  * @param {Machine} machine
  * @returns {[realTime: Machine, virtualTime: Machine] | undefined}
@@ -56,9 +73,10 @@ export function split({ cores, bytes, cpus }) {
   return [part(cpus.slice(0, first)), part(cpus.slice(first))];
 }
 
-/** How many tests run at once. */
-export function lanesOf(/** @type {Machine} */ { cores, bytes }, /** @type {boolean} */ virtual) {
-  const lane = virtual ? VIRTUAL_TIME_LANE : REAL_TIME_LANE;
-  const byCores = virtual ? Math.ceil(cores / lane.cores) : Math.floor(cores / lane.cores);
-  return Math.max(1, Math.min(byCores, Math.floor(bytes / lane.bytes)));
+/** How many tests run at once, however busy the cores are, and at most. */
+export function lanesOf(/** @type {Machine} */ { cores, bytes }, /** @type {Kind} */ kind) {
+  const { bytes: bytesEach } = kind === 'virtual' ? VIRTUAL_TIME_LANE : REAL_TIME_LANE;
+  const fit = (/** @type {number} */ lanes) => (cores === 0 ? 0 : Math.max(1, Math.floor(Math.min(lanes, bytes / bytesEach))));
+  const least = fit({ lone: 1, real: cores / REAL_TIME_LANE.cores, virtual: Math.ceil(cores / VIRTUAL_TIME_LANE.cores) }[kind]);
+  return { least, most: kind === 'real' && cores >= MIN_CORES_TO_SPLIT ? fit(cores / REAL_TIME_LANE.fewestCores) : least };
 }

@@ -4,9 +4,11 @@ import { mkdtempSync, readFileSync, rmSync } from 'node:fs';
 import { tmpdir } from 'node:os';
 import { join } from 'node:path';
 import { test } from 'node:test';
+import { setTimeout as sleep } from 'node:timers/promises';
 import { classesNamed, findClasses } from './classes.mjs';
 import { Lane } from './lane.mjs';
-import { lanesOf, split } from './machine.mjs';
+import { NO_CORES, lanesOf, split } from './machine.mjs';
+import { Pool } from './pool.mjs';
 import { freeBasePort } from './ports.mjs';
 
 async function run(script, more = {}) {
@@ -40,12 +42,31 @@ test('a name that matches no class is an error', () => {
   assert.throws(() => classesNamed(findClasses(), 'Layering'), /no test class is named Layering/);
 });
 
+const machine = (cores, gib) => ({ cores, bytes: gib * 2 ** 30, cpus: [...Array(cores).keys()] });
+
 test('a small machine runs one cluster at a time, and a large one keeps the pools apart', () => {
-  const machine = (cores, gib) => ({ cores, bytes: gib * 2 ** 30, cpus: [...Array(cores).keys()] });
   assert.equal(split(machine(2, 24)), undefined);
-  assert.equal(lanesOf(machine(2, 24), false), 1);
-  assert.equal(lanesOf(machine(32, 8), false), 1);
+  assert.deepEqual(lanesOf(machine(2, 24), 'real'), { least: 1, most: 1 });
+  assert.deepEqual(lanesOf(machine(32, 8), 'real'), { least: 1, most: 1 });
   assert.deepEqual(split(machine(32, 128)).flatMap(({ cpus }) => cpus), machine(32, 128).cpus);
+});
+
+test('a pool with no cores waits for those of another, and every job is run once, longest first', async () => {
+  const jobs = (...seconds) => seconds.map((expectedS) => ({ name: `${expectedS}`, expectedS, cwd: '.', command: [] }));
+  const pools = [new Pool(jobs(20, 40), 'real', NO_CORES), new Pool([], 'virtual', NO_CORES), new Pool(jobs(1, 30), 'lone', machine(2, 24))];
+  const seen = [];
+  await Pool.drainAll(pools, async (_, { name }, prefix) => {
+    seen.push(`${name} on ${prefix.at(-1)}`);
+    await sleep(10);
+    seen.push('ended');
+  });
+  assert.deepEqual(seen, [30, 1, 40, 20].flatMap((name) => [`${name} on 0,1`, 'ended']));
+});
+
+test('a class is split only if its cases share nothing', () => {
+  const mostParts = (name) => classesNamed(findClasses(), name)[0].mostParts;
+  assert.ok(mostParts('EmptyDisksIT') > 1);
+  assert.equal(mostParts('FiveRegionsIT'), 1);
 });
 
 test('no block of ports is given out twice', async () => {

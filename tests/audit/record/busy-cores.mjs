@@ -1,17 +1,9 @@
 // Notes when the cores that the audit shares with its nodes had no time to spare.
-import { readFileSync } from 'node:fs';
-import { thisMachine } from '../../runner/machine.mjs';
+import { idleMs, thisMachine } from '../../runner/machine.mjs';
 
 const SAMPLE_MS = 250;
-const MS_A_TICK = 10;
 /** With less idle than this, in cores and as a share of all, a thread may have waited for a core. */
 const SPARE = { cores: 1, share: 0.25 };
-
-/** The time that these cores have spent idle. Time that a hypervisor took, or that waited for a disk, is not idle. */
-function idleMs(/** @type {number[]} */ cpus) {
-  const lines = cpus.length > 0 ? readFileSync('/proc/stat', 'utf8').split('\n').map((line) => line.split(' ')) : [];
-  return lines.filter(([name]) => cpus.some((cpu) => name === `cpu${cpu}`)).reduce((sum, fields) => sum + MS_A_TICK * Number(fields[4]), 0);
-}
 
 /**
  * Where the cores cannot be told, as under a container's quota, they count as busy throughout.
