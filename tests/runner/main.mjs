@@ -50,13 +50,15 @@ const RUN_ALONE = new Set(['TutorialIT', 'quick-audit']);
 const SLOWEST_SHOWN = 15;
 /** A class in real time that takes longer is split by its cases, if it can be. In virtual time, the long ones have threads. */
 const PART_S = 150;
+/** Old disks name their nodes' ports, so two cases with the same disks cannot run at once. */
+const NEVER_SPLIT = new Set(['OldDataIT']);
 
 const kindOf = (/** @type {Job} */ { name, virtual }) => (virtual ? 'virtual' : RUN_ALONE.has(name) ? 'lone' : 'real');
 
 /** @returns {Job[]} */
 function partsOf(/** @type {Job} */ job, /** @type {number} */ mostParts) {
   const parts = Math.min(mostParts, Math.ceil(job.expectedS / PART_S), lanesOf(MACHINE, kindOf(job)).least);
-  if (job.virtual || parts <= 1) return [job];
+  if (job.virtual || NEVER_SPLIT.has(job.name) || parts <= 1) return [job];
   return Array.from({ length: parts }, (_, i) =>
     ({ ...job, part: i + 1, selector: `${job.selector}#${i + 1}/${parts}`, expectedS: job.expectedS / parts }));
 }
