@@ -349,7 +349,8 @@ public final class Backup {
             List.of(digests),
             false,
             List.copyOf(unshipped),
-            List.copyOf(untrusted));
+            List.copyOf(untrusted),
+            false);
     folder.finish(manifest);
     return manifest;
   }

@@ -5,6 +5,7 @@ import dev.tern.api.spi.Output;
 import dev.tern.core.Formats;
 import dev.tern.core.Limits;
 import dev.tern.core.data.Erasure;
+import dev.tern.core.store.StoredShard;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -129,7 +130,17 @@ public record BackupFolder(Path path, BackupFiles files, @Nullable BackupReader 
     return new Input(checked(name, body, new String(file, 0, split, StandardCharsets.US_ASCII)));
   }
 
+  /** A shard's actors in each of the manifest's regions, and then in any further readings. */
   List<ShardBackup> read(BackupManifest manifest, int shard) {
+    return readFile(manifest, shard).stream().map(ShardBackup::actors).toList();
+  }
+
+  /** All of a shard in each of the regions of a {@linkplain BackupManifest#cut cut}. */
+  List<StoredShard> readStored(BackupManifest manifest, int shard) {
+    return readFile(manifest, shard).stream().map(ShardBackup::stored).toList();
+  }
+
+  private List<ShardBackup> readFile(BackupManifest manifest, int shard) {
     ShardFile file = loadShard(manifest, shard);
     return file.isIncrement()
         ? file.applyTo(loadBase(file, shard).read(manifest.layout()), manifest.layout())
@@ -140,7 +151,7 @@ public record BackupFolder(Path path, BackupFiles files, @Nullable BackupReader 
   Stream<ShardBackup> readWithBase(BackupManifest manifest, int shard) {
     ShardFile file = loadShard(manifest, shard);
     return Stream.concat(
-        read(manifest, shard).stream(),
+        readFile(manifest, shard).stream(),
         file.isIncrement() ? loadBase(file, shard).read(manifest.layout()).stream() : Stream.of());
   }
 

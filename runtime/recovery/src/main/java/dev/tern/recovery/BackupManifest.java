@@ -24,6 +24,8 @@ import java.util.List;
  *     update, whenever it was started, and its topology is the last that the region had saved.
  * @param unshipped the ids of the regions whose standbys and spares lacked some of what was read
  * @param untrusted the ids of those that had restarted, and could not tell whether on old disks
+ * @param cut whether it has every row of those regions, and no effect without its cause. A power
+ *     cut could have left them so.
  */
 public record BackupManifest(
     int format,
@@ -37,7 +39,8 @@ public record BackupManifest(
     List<String> digests,
     boolean stopped,
     List<Integer> unshipped,
-    List<Integer> untrusted) {
+    List<Integer> untrusted,
+    boolean cut) {
   private static final int FIRST_TO_HOLD_LETTERS = 3;
   private static final int FIRST_TO_SAVE_CLOCKS = 6;
 
@@ -143,7 +146,8 @@ public record BackupManifest(
             in.remaining() > 0 && in.readBoolean(), // Backup format 2 has no such field.
             // Up to format 5, a backup waited until all was shipped.
             in.remaining() > 0 ? in.readList(Input::readVarInt) : List.of(),
-            in.remaining() > 0 ? in.readList(Input::readVarInt) : List.of());
+            in.remaining() > 0 ? in.readList(Input::readVarInt) : List.of(),
+            in.remaining() > 0 && in.readBoolean()); // Nor has format 6.
     in.expectEnd();
     if (manifest.digests.size() != Limits.SHARDS) {
       throw new Malformed("a manifest lacks the digests of some shards");
@@ -158,6 +162,6 @@ public record BackupManifest(
         .writeVarLong(inTransit);
     out.writeList(digests, (digest, to) -> to.writeString(digest)).writeBoolean(stopped);
     out.writeList(unshipped, (id, to) -> to.writeVarLong(id));
-    out.writeList(untrusted, (id, to) -> to.writeVarLong(id));
+    out.writeList(untrusted, (id, to) -> to.writeVarLong(id)).writeBoolean(cut);
   }
 }

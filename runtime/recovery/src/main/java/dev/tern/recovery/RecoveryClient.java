@@ -10,7 +10,6 @@ import dev.tern.core.port.Protocol;
 import dev.tern.core.recovery.RecoveryMessage;
 import dev.tern.core.recovery.RecoveryRequest;
 import dev.tern.core.recovery.RecoveryResponse;
-import dev.tern.core.schema.SchemaHistory;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -18,6 +17,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 
 /** Takes errands to the owners of shards, in any region. Use it only on its loop. */
 public final class RecoveryClient {
@@ -87,13 +87,17 @@ public final class RecoveryClient {
 
   /** Changes the topology, starting again if another change comes first. */
   CompletableFuture<Topology> amend(Function<Topology, List<Topology.Region>> change) {
-    return amend(change, Topology::schemas);
+    return replace(
+        latest -> {
+          List<Topology.Region> regions = change.apply(latest);
+          return regions.equals(latest.regions())
+              ? latest
+              : new Topology(latest.version() + 1, regions, latest.schemas(), latest.ancestry());
+        });
   }
 
-  /** The same, of both its parts at once. */
-  CompletableFuture<Topology> amend(
-      Function<Topology, List<Topology.Region>> change,
-      Function<Topology, SchemaHistory> changeSchemas) {
+  /** The same, of any of its parts. The change gives the next version, or the one that stands. */
+  CompletableFuture<Topology> replace(UnaryOperator<Topology> change) {
     return RetryPolicy.retry(
         loop,
         "change the topology",
@@ -101,12 +105,7 @@ public final class RecoveryClient {
             look()
                 .thenCompose(
                     latest -> {
-                      List<Topology.Region> regions = change.apply(latest);
-                      SchemaHistory schemas = changeSchemas.apply(latest);
-                      Topology next =
-                          regions.equals(latest.regions()) && schemas.equals(latest.schemas())
-                              ? latest
-                              : new Topology(latest.version() + 1, regions, schemas);
+                      Topology next = change.apply(latest);
                       return askAnyHost(new RecoveryRequest.Propose(next))
                           .thenApply(
                               standing -> {
@@ -154,6 +153,25 @@ public final class RecoveryClient {
     return ask(new Place(region.id(), shard), region.seeds(), errand, MAX_HOPS);
   }
 
+  /** The same, of each seed in turn of a region that has no id, and whose shards have no owners. */
+  CompletableFuture<RecoveryResponse> askWaiting(
+      Topology.Region region, int shard, RecoveryRequest errand) {
+    Address host = region.seeds().get(nextSeed++ % region.seeds().size());
+    return send(host, new Place(RecoveryMessage.ANY_REGION, shard), errand)
+        .thenApply(
+            finding -> {
+              if (finding instanceof RecoveryResponse.Trouble trouble) {
+                throw failure(host, trouble);
+              }
+              return finding;
+            });
+  }
+
+  private static RuntimeException failure(Address host, RecoveryResponse.Trouble trouble) {
+    String reason = host + ": " + trouble.reason();
+    return trouble.lasting() ? new RecoveryFailed(reason) : new TransientFailure(reason);
+  }
+
   private CompletableFuture<Topology> askAnyHost(RecoveryRequest errand) {
     return ask(new Place(RecoveryMessage.ANY_REGION, 0), entrances, errand, 0)
         .thenApply(finding -> ((RecoveryResponse.Outlook) finding).topology());
@@ -169,8 +187,7 @@ public final class RecoveryClient {
               if (finding instanceof RecoveryResponse.Trouble trouble) {
                 owners.remove(place);
                 guides.remove(place.region(), host);
-                String reason = host + ": " + trouble.reason();
-                throw trouble.lasting() ? new RecoveryFailed(reason) : new TransientFailure(reason);
+                throw failure(host, trouble);
               }
               guides.put(place.region(), host);
               if (!(finding instanceof RecoveryResponse.Elsewhere(Address owner))) {

@@ -125,7 +125,12 @@ public final class Restore {
 
   public CompletableFuture<Tally> run(Consumer<String> progress) {
     return fenceFormerCluster()
-        .thenCompose(_ -> envoy.amend(this::begin, this::withBackedUpSchemas))
+        .thenCompose(
+            _ ->
+                envoy.replace(
+                    it ->
+                        new Topology(
+                            it.version() + 1, begin(it), withBackedUpSchemas(it), it.ancestry())))
         .thenCompose(frozen -> carryOut(frozen, progress))
         .thenApply(_ -> tally);
   }

@@ -26,6 +26,7 @@ import dev.tern.core.shard.StoredOutcome;
 import dev.tern.core.state.LiveState;
 import dev.tern.core.state.StoredState;
 import dev.tern.core.store.Store;
+import dev.tern.core.store.StoredShard;
 import dev.tern.core.task.TaskMark;
 import dev.tern.core.trade.StoredTrades;
 import java.math.BigInteger;
@@ -62,6 +63,28 @@ final class ShardBackup {
             RecoveryResponse.Rows.class,
             snapshot::add)
         .thenApply(_ -> snapshot);
+  }
+
+  /** With every row, as a backup's file holds it. */
+  static ShardBackup of(StoredShard stored) {
+    ShardBackup snapshot = new ShardBackup();
+    stored.rows().forEach(snapshot::put);
+    snapshot.rows.put(
+        StoreKeys.backedUpEpoch(), new Output().writeVarLong(stored.epoch()).toBytes());
+    return snapshot;
+  }
+
+  /** The reverse of that. */
+  StoredShard stored() {
+    byte[] epoch = StoreKeys.backedUpEpoch();
+    return new StoredShard(
+        new Input(requireNonNull(rows.get(epoch))).readVarLong(),
+        entries(rows).filter(it -> !Arrays.equals(it.key(), epoch)).toList());
+  }
+
+  /** What a restore actor by actor reads. Up to backup format 6, a file held no more. */
+  ShardBackup actors() {
+    return rows.containsKey(StoreKeys.backedUpEpoch()) ? ofStored(stored().rows()) : this;
   }
 
   /** Of a shard that has no owner, from all that its store holds. */
@@ -133,10 +156,18 @@ final class ShardBackup {
     return StoreKeys.allOf(actor).stream()
         .flatMap(this::under)
         .anyMatch(
-            it ->
-                !Arrays.equals(it.key(), home)
-                    || LiveState.isIn(it.value())
-                    || (!erased && LocationReport.ofHome(it).holdsState()));
+            it -> {
+              if (Arrays.equals(it.key(), home)) {
+                return LiveState.isIn(it.value())
+                    || (!erased && LocationReport.ofHome(it).holdsState());
+              }
+              boolean emptiedCopy =
+                  erased
+                      && rows.containsKey(StoreKeys.backedUpEpoch())
+                      && Arrays.equals(it.key(), StoreKeys.image(StoreKeys.Role.COPY, actor))
+                      && !LiveState.isIn(it.value());
+              return !emptiedCopy;
+            });
   }
 
   /** It changes with each step of an erasure in the shard. */

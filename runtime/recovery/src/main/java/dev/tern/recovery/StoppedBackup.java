@@ -1,13 +1,10 @@
 package dev.tern.recovery;
 
-import dev.tern.core.Formats;
 import dev.tern.core.Limits;
 import dev.tern.core.cluster.StoredRegion;
-import dev.tern.core.recovery.LocationReport;
 import dev.tern.core.store.StoppedStore;
+import dev.tern.core.store.StoredShard;
 import java.time.Instant;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.stream.Stream;
 
 /**
@@ -25,39 +22,14 @@ public final class StoppedBackup {
                 () ->
                     new RecoveryFailed(
                         "What is left does not say which region it is of. Add a node that has a replica of shards-0, or restore an earlier backup."));
-    folder.create();
-    List<String> digests = new ArrayList<>();
-    long actors = 0;
+    BackupWriter writer = BackupWriter.create(folder);
     for (int shard = 0; shard < Limits.SHARDS; shard++) {
-      List<ShardBackup> histories =
+      writer.write(
+          shard,
           Stream.concat(Stream.of(store.entries(shard)), store.rivals(shard).stream())
-              .map(ShardBackup::ofStored)
-              .toList();
-      actors +=
-          histories.stream()
-              .flatMap(ShardBackup::sightings)
-              .filter(LocationReport::holdsState)
-              .map(LocationReport::actor)
-              .distinct()
-              .count();
-      digests.add(folder.write(shard, histories));
+              .map(rows -> new StoredShard(0, rows))
+              .toList());
     }
-    List<Integer> regions = List.of(stored.region().id());
-    BackupManifest manifest =
-        new BackupManifest(
-            Formats.BACKUP.newest(),
-            BackupLayout.CURRENT,
-            cluster,
-            startedAt,
-            stored.topology(),
-            regions,
-            actors,
-            0,
-            digests,
-            true,
-            regions,
-            regions);
-    folder.finish(manifest);
-    return manifest;
+    return writer.finishStopped(cluster, startedAt, stored);
   }
 }

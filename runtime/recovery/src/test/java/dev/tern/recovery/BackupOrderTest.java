@@ -129,7 +129,8 @@ final class BackupOrderTest {
             was.digests(),
             was.stopped(),
             was.unshipped(),
-            was.untrusted()));
+            was.untrusted(),
+            was.cut()));
     return backup;
   }
 }

@@ -339,7 +339,8 @@ final class DoubtfulEffectsTest {
             digests,
             false,
             List.of(),
-            List.of()));
+            List.of(),
+            false));
     return folder;
   }
 

@@ -117,7 +117,7 @@ final class BuildGate {
     return objectionOf(history).isEmpty()
             && next.obstacleToDrop(schema).isEmpty()
             && recordedIn(history) instanceof SchemaHistory recorded
-        ? new Topology(next.version(), next.regions(), recorded)
+        ? new Topology(next.version(), next.regions(), recorded, next.ancestry())
         : next;
   }
 

@@ -119,7 +119,8 @@ public final class RemoteRoutes extends ViewRoutes {
       return message;
     }
     Topology shown =
-        new Topology(whole.version(), whole.regions(), whole.schemas().withoutSecret());
+        new Topology(
+            whole.version(), whole.regions(), whole.schemas().withoutSecret(), whole.ancestry());
     return new Report(
         it.from(),
         it.office(),

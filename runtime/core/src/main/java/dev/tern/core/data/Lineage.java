@@ -13,13 +13,10 @@ import dev.tern.core.directory.Topology;
  */
 public record Lineage(long cluster, int era, int regions) {
   public static Lineage of(Topology topology) {
-    long cluster = 0;
-    for (Topology.Region region : topology.regions()) {
-      cluster = cluster == 0 ? region.token() : cluster;
-    }
     // A cluster that awaits the backup of a former one is no stranger to that one's cursors.
     int era = Math.max(topology.era(), topology.awaitsDirectory() ? 1 : 0);
-    return new Lineage(cluster, era + topology.promotions(), topology.regions().size());
+    return new Lineage(
+        topology.founderToken(), era + topology.promotions(), topology.regions().size());
   }
 
   static Lineage read(Input in) {

@@ -97,9 +97,12 @@ public record DirectoryCheck(
     if (awaited.isEmpty()) {
       return true;
     }
-    return vouched
-        ? !awaits(region, shard)
-        : !doubtsTopology() && awaited.stream().noneMatch(it -> it.parts.get(shard));
+    return vouched ? !awaits(region, shard) : hasNamesOf(shard);
+  }
+
+  /** Whether every region has answered for a shard, and for the topology. */
+  public boolean hasNamesOf(int shard) {
+    return !doubtsTopology() && awaited.stream().noneMatch(it -> it.parts.get(shard));
   }
 
   DirectoryCheck afterColdStart(long id, Topology topology) {

@@ -157,6 +157,7 @@ public record DirectoryState(Rows rows) {
     return new Topology(
         Math.max(base.version(), other.version()) + 1,
         List.copyOf(regions),
-        base.schemas().afterRestoring(other.schemas()));
+        base.schemas().afterRestoring(other.schemas()),
+        base.ancestry());
   }
 }

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * Every region that has ever joined, in order of id. At most one is leaving at a time. With them
  * goes what all regions must know of the builds that have been deployed.
  */
-public record Topology(long version, List<Region> regions, SchemaHistory schemas) {
+public record Topology(
+    long version, List<Region> regions, SchemaHistory schemas, Ancestry ancestry) {
   public static final Topology EMPTY = new Topology(0, List.of(), SchemaHistory.NONE);
 
   public static final int FIRST_REGION = 1;
@@ -24,6 +25,9 @@ public record Topology(long version, List<Region> regions, SchemaHistory schemas
 
   /** Added to a stored standing that a standby follows. Disk format 5 had none. */
   private static final int HAS_STANDBY = 64;
+
+  /** Added to a stored version if an ancestry follows. Disk format 7 had none. */
+  private static final long HAS_ANCESTRY = 1L << 62;
 
   /** A region's standing. It only moves forward, but for the last. Ordinals are stored. */
   public enum Standing {
@@ -117,6 +121,10 @@ public record Topology(long version, List<Region> regions, SchemaHistory schemas
     public boolean former() {
       return token == 0 && standing.lost();
     }
+  }
+
+  public Topology(long version, List<Region> regions, SchemaHistory schemas) {
+    this(version, regions, schemas, Ancestry.NONE);
   }
 
   public @Nullable Region region(int id) {
@@ -267,6 +275,21 @@ public record Topology(long version, List<Region> regions, SchemaHistory schemas
         && it.standing() != Standing.RECOVERED;
   }
 
+  /** Whether no region has an id yet, so that those of a whole backup can be given theirs. */
+  public boolean awaitsBackup() {
+    return !regions.isEmpty() && founderToken() == 0 && awaitsDirectory();
+  }
+
+  /** Tells the clusters that go on from one founding from all others. */
+  public long family() {
+    return ancestry.family() != 0 ? ancestry.family() : founderToken();
+  }
+
+  /** Tells this cluster from any other, or is 0 if no region has joined it. */
+  public long founderToken() {
+    return regions.stream().mapToLong(Region::token).filter(it -> it != 0).findFirst().orElse(0);
+  }
+
   /** The first topology of a cluster into which one that had so many regions will be restored. */
   public static Topology afterFormer(int regions) {
     return new Topology(
@@ -285,7 +308,7 @@ public record Topology(long version, List<Region> regions, SchemaHistory schemas
     } else {
       next.set(region.id() - 1, region);
     }
-    return new Topology(version + 1, List.copyOf(next), schemas);
+    return new Topology(version + 1, List.copyOf(next), schemas, ancestry);
   }
 
   public Standby standby(int id) {
@@ -317,7 +340,7 @@ public record Topology(long version, List<Region> regions, SchemaHistory schemas
 
   /** How many promotions there have been, of any region. It never falls. */
   public int promotions() {
-    return regions.stream().mapToInt(it -> it.standby().siteTerm()).sum();
+    return ancestry.promotions() + regions.stream().mapToInt(it -> it.standby().siteTerm()).sum();
   }
 
   /** Whether standbys have ever been turned on or off, by an operator or by default. */
@@ -337,12 +360,19 @@ public record Topology(long version, List<Region> regions, SchemaHistory schemas
               ? region
               : region.with(wanted ? standby.wanted() : standby.off()));
     }
-    return next.equals(regions) ? this : new Topology(version + 1, List.copyOf(next), schemas);
+    return next.equals(regions)
+        ? this
+        : new Topology(version + 1, List.copyOf(next), schemas, ancestry);
   }
 
   /** The next version, with this history. */
   public Topology withSchemas(SchemaHistory next) {
-    return new Topology(version + 1, regions, next);
+    return new Topology(version + 1, regions, next, ancestry);
+  }
+
+  /** The next version, with this ancestry. */
+  public Topology with(Ancestry next) {
+    return new Topology(version + 1, regions, schemas, next);
   }
 
   /** Whether the directory may install this. One made before a loss may lack a later region. */
@@ -355,8 +385,12 @@ public record Topology(long version, List<Region> regions, SchemaHistory schemas
   }
 
   public static Topology read(Input in) {
+    long version = in.readVarLong();
     return new Topology(
-        in.readVarLong(), in.readList(Topology::readRegion), SchemaHistory.read(in));
+        version & ~HAS_ANCESTRY,
+        in.readList(Topology::readRegion),
+        SchemaHistory.read(in),
+        version < HAS_ANCESTRY ? Ancestry.NONE : Ancestry.read(in));
   }
 
   /** How many regions a written topology has. It reads no further. */
@@ -365,7 +399,7 @@ public record Topology(long version, List<Region> regions, SchemaHistory schemas
     return in.readCount();
   }
 
-  private static Region readRegion(Input in) {
+  static Region readRegion(Input in) {
     int id = in.readVarInt();
     String name = in.readString();
     int tag = in.readByte();
@@ -385,11 +419,15 @@ public record Topology(long version, List<Region> regions, SchemaHistory schemas
   }
 
   public void write(Output out) {
-    out.writeVarLong(version).writeList(regions, Topology::writeRegion);
-    schemas.write(out);
+    boolean hasAncestry = !ancestry.equals(Ancestry.NONE);
+    out.writeVarLong(version + (hasAncestry ? HAS_ANCESTRY : 0));
+    schemas.write(out.writeList(regions, Topology::writeRegion));
+    if (hasAncestry) {
+      ancestry.write(out);
+    }
   }
 
-  private static void writeRegion(Region region, Output out) {
+  static void writeRegion(Region region, Output out) {
     boolean hasStandby = !region.standby().equals(Standby.NEVER);
     out.writeVarLong(region.id()).writeString(region.name());
     out.writeByte(region.standing().ordinal() + (hasStandby ? HAS_STANDBY : 0));

@@ -2,6 +2,7 @@ package dev.tern.core.recovery;
 
 import dev.tern.api.spi.Malformed;
 import dev.tern.core.cluster.MembershipStatus;
+import dev.tern.core.directory.DirectoryCheck;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Peer;
@@ -77,6 +78,8 @@ public final class RecoveryHandler {
           enter(request.shard(), answer, contents -> turn(contents.shard(), it, answer));
       case RecoveryRequest.Install it ->
           rejoin(request.shard(), it.session(), answer, part -> part.install(it.parcel(), answer));
+      case RecoveryRequest.Load it -> new ShardLoad(host, request.shard(), it, atOnce).start();
+      case RecoveryRequest.CheckNames _ -> checkNames(request.shard(), atOnce);
       case RecoveryRequest.ListTrades _ ->
           enter(request.shard(), answer, contents -> listTrades(contents.shard(), answer));
       case RecoveryRequest.Redo it ->
@@ -106,6 +109,16 @@ public final class RecoveryHandler {
                 finding instanceof RecoveryResponse.Outlook
                     ? finding
                     : new RecoveryResponse.Outlook(host.cluster().topology())));
+  }
+
+  private void checkNames(int shard, Consumer<RecoveryResponse> answer) {
+    host.directory()
+        .check(
+            result ->
+                answer.accept(
+                    result instanceof Result.Ok<DirectoryCheck> it && it.value().hasNamesOf(shard)
+                        ? new RecoveryResponse.Done()
+                        : new RecoveryResponse.Trouble(DirectoryCheck.UNFINISHED, false)));
   }
 
   private void propose(Topology next, Consumer<RecoveryResponse> answer) {

@@ -14,6 +14,7 @@ import dev.tern.core.port.Protocol;
 import dev.tern.core.sequencer.UpdateBatch;
 import dev.tern.core.sequencer.VerdictPage;
 import dev.tern.core.store.Store;
+import dev.tern.core.store.StoredShard;
 import dev.tern.core.trade.TradeRecord;
 import java.util.List;
 
@@ -53,6 +54,8 @@ public sealed interface RecoveryMessage extends Message {
             out.writeByte(8).writeVarLong(it.topologyVersion()).writeBoolean(it.serving());
         case RecoveryRequest.CheckCapture it -> out.writeByte(12).writeBoolean(it.awaitsStandby());
         case RecoveryRequest.NoteBackup _ -> out.writeByte(20);
+        case RecoveryRequest.Load it -> it.part().write(out.writeByte(30).writeLong(it.backup()));
+        case RecoveryRequest.CheckNames _ -> out.writeByte(31);
         case RecoveryRequest.ListTrades _ -> out.writeByte(9);
         case RecoveryRequest.ListHeard it -> out.writeByte(11).writeVarLong(it.withinMs());
         case RecoveryRequest.Redo it -> {
@@ -93,6 +96,8 @@ public sealed interface RecoveryMessage extends Message {
             case 11 -> new RecoveryRequest.ListHeard(in.readVarInt());
             case 12 -> new RecoveryRequest.CheckCapture(in.readBoolean());
             case 20 -> new RecoveryRequest.NoteBackup();
+            case 30 -> new RecoveryRequest.Load(in.readLong(), StoredShard.read(in));
+            case 31 -> new RecoveryRequest.CheckNames();
             default -> throw new Malformed("unknown kind of errand");
           };
       return new Request(ticket, region, shard, errand);

@@ -4,6 +4,7 @@ import dev.tern.core.ActorId;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.link.ShardMessage;
 import dev.tern.core.sequencer.UpdateBatch;
+import dev.tern.core.store.StoredShard;
 import dev.tern.core.trade.TradeRecord;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -65,6 +66,18 @@ public sealed interface RecoveryRequest {
    *     they hold can have had its turn unknown to them
    */
   record Survey(long topologyVersion, int era, boolean together) implements RecoveryRequest {}
+
+  /**
+   * Has any host of a region that awaits its id put some of a backup's rows into a shard. It may be
+   * repeated, since no shard is open, and nothing else has written.
+   *
+   * @param backup the id of the one that the topology must name
+   * @param part the rows, and an epoch that the shard's next is to lie above
+   */
+  record Load(long backup, StoredShard part) implements RecoveryRequest {}
+
+  /** Asks any host whether the directory has a shard's names from every region. */
+  record CheckNames() implements RecoveryRequest {}
 
   /** Begins to read a shard's records of trades. */
   record ListTrades() implements RecoveryRequest {}

@@ -85,7 +85,12 @@ public final class StoreKeys {
     return new byte[] {'!'};
   }
 
-  /** Where the directory's log was at the shard's last claim. A backup leaves it out. */
+  /** Only in a backup that has all of a shard's rows: its epoch. */
+  public static byte[] backedUpEpoch() {
+    return new byte[] {'#'};
+  }
+
+  /** Where the directory's log was at the shard's last claim. */
   public static byte[] claimPosition() {
     return new byte[] {'n'};
   }

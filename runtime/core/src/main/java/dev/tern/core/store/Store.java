@@ -105,6 +105,14 @@ public interface Store {
   void fence(int shard, long assignment, Consumer<Result<Fence>> done);
 
   /**
+   * As a {@link #fence} before the first assignment, to an epoch above this one. That lets a new
+   * store go on from a backup's epochs.
+   */
+  default void fenceAbove(int shard, long epoch, Consumer<Result<Fence>> done) {
+    throw new UnsupportedOperationException("no backup can be restored into this store");
+  }
+
+  /**
    * Applies each batch of the commit atomically, if its epoch is the shard's and its sequence is
    * the epoch's next, counting from 1. A repeated batch is skipped. A batch that comes too early is
    * not applied and fails the commit. Answers, once all is durable, with the shards whose epoch was

@@ -29,7 +29,14 @@ public final class PostgresStore implements Store, AutoCloseable {
   private static final String FENCE =
       "SELECT * FROM fence(?, ?) WHERE " + PostgresDatabase.STILL_FIT;
 
-  private record Takeover(int shard, long assignment) {}
+  private static final String SKIP_EPOCHS =
+      "UPDATE shards SET epoch = ? WHERE shard = ? AND epoch < ? AND assignment = 0 AND "
+          + PostgresDatabase.STILL_FIT;
+
+  /**
+   * @param above an epoch to skip to first, or 0
+   */
+  private record Takeover(int shard, long assignment, long above) {}
 
   private final Loop loop;
   private final ConnectionWorker<Takeover, Fence> fences;
@@ -66,7 +73,12 @@ public final class PostgresStore implements Store, AutoCloseable {
 
   @Override
   public void fence(int shard, long assignment, Consumer<Result<Fence>> done) {
-    fences.add(new PostgresRequest<>(loop, new Takeover(shard, assignment), done));
+    fences.add(new PostgresRequest<>(loop, new Takeover(shard, assignment, 0), done));
+  }
+
+  @Override
+  public void fenceAbove(int shard, long epoch, Consumer<Result<Fence>> done) {
+    fences.add(new PostgresRequest<>(loop, new Takeover(shard, 0, epoch), done));
   }
 
   @Override
@@ -128,6 +140,11 @@ public final class PostgresStore implements Store, AutoCloseable {
 
   private static Map<Integer, Long> grant(Connection connection, List<Takeover> fences)
       throws SQLException {
+    for (Takeover fence : fences) {
+      if (fence.above() > 0) {
+        skipEpochs(connection, fence);
+      }
+    }
     Map<Integer, Long> epochs = new HashMap<>();
     try (PreparedStatement call = connection.prepareStatement(FENCE)) {
       call.setObject(1, fences.stream().mapToInt(Takeover::shard).toArray());
@@ -140,5 +157,15 @@ public final class PostgresStore implements Store, AutoCloseable {
       }
     }
     return epochs;
+  }
+
+  /** The fence that follows waits for the standbys, and so for this. */
+  private static void skipEpochs(Connection connection, Takeover fence) throws SQLException {
+    try (PreparedStatement update = connection.prepareStatement(SKIP_EPOCHS)) {
+      update.setLong(1, fence.above());
+      update.setInt(2, fence.shard());
+      update.setLong(3, fence.above());
+      update.executeUpdate();
+    }
   }
 }

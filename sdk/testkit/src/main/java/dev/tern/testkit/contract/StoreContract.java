@@ -105,6 +105,22 @@ public abstract class StoreContract {
   }
 
   @Test
+  public void skipsEpochsOnlyBeforeTheFirstAssignment() {
+    assertEquals(501, fenceAbove(500));
+    assertEquals(502, fenceAbove(500));
+    assertArrayEquals(NONE, ok(commit(new Batch(shard, 502, 1).put("k", "v"))));
+    assertEquals(503, fence(shard, 1));
+    assertEquals(Store.DECLINED, fenceAbove(900));
+    assertEquals(Optional.of("v"), read(new Store.Mark(shard, 503, 0), "k"));
+    assertEquals(1, fence(neighbour, 1));
+  }
+
+  private long fenceAbove(long epoch) {
+    Call<Store.Fence> fence = (store, done) -> store.fenceAbove(shard, epoch, done);
+    return ok(call(fence)).epoch();
+  }
+
+  @Test
   public void putsAppendsAndDeletesInTheOrderWritten() {
     fence(shard, 1);
     ok(commit(new Batch(shard, 1, 1).put("a", "1").put("b", "1").put("c", "1").put("empty", "")));

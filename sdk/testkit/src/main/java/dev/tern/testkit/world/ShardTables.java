@@ -86,7 +86,7 @@ final class ShardTables {
     shardsOf(group).forEach(shard -> tables[shard].ended = true);
   }
 
-  long fence(int shard, long assignment) {
+  long fence(int shard, long assignment, long above) {
     Table table = tables[shard];
     if (assignment < table.assignment) {
       return Store.DECLINED;
@@ -94,7 +94,8 @@ final class ShardTables {
     table.assignment = assignment;
     table.sequence = 0;
     table.ended = false;
-    return ++table.epoch;
+    table.epoch = Math.max(table.epoch, above) + 1;
+    return table.epoch;
   }
 
   Result<int[]> commit(int group, Commit commit) {
@@ -136,6 +137,10 @@ final class ShardTables {
     return tables[shard].entries.entrySet().stream()
         .map(it -> new Store.Entry(it.getKey(), it.getValue().clone()))
         .toList();
+  }
+
+  long epoch(int shard) {
+    return tables[shard].epoch;
   }
 
   List<byte[]> keys(int shard, byte[] from, byte[] to) {

@@ -19,8 +19,13 @@ final class SimLogEntry {
         .toBytes();
   }
 
-  static byte[] ofFence(int shard, long assignment) {
-    return new Output(16).writeByte(FENCE).writeVarLong(shard).writeLong(assignment).toBytes();
+  static byte[] ofFence(int shard, long assignment, long above) {
+    return new Output(16)
+        .writeByte(FENCE)
+        .writeVarLong(shard)
+        .writeLong(assignment)
+        .writeVarLong(above)
+        .toBytes();
   }
 
   static byte[] ofColdStart() {
@@ -31,7 +36,7 @@ final class SimLogEntry {
     Input in = new Input(entry);
     switch (in.readByte()) {
       case COMMIT -> tables.commit(group, new Commit(in.readRaw(in.remaining())));
-      case FENCE -> tables.fence(in.readVarInt(), in.readLong());
+      case FENCE -> tables.fence(in.readVarInt(), in.readLong(), in.readVarLong());
       default -> tables.endEpochs(group);
     }
   }

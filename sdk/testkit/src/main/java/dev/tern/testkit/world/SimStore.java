@@ -10,6 +10,7 @@ import dev.tern.core.store.Shipping;
 import dev.tern.core.store.ShippingProgress;
 import dev.tern.core.store.StoppedStore;
 import dev.tern.core.store.Store;
+import dev.tern.core.store.StoredShard;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -172,6 +173,11 @@ public final class SimStore {
     return IntStream.rangeClosed(0, Store.SYSTEM_SHARD).mapToObj(tables::entries).toList()::get;
   }
 
+  /** All of a shard as it is at this instant. */
+  public StoredShard stored(int shard) {
+    return new StoredShard(tables.epoch(shard), tables.entries(shard));
+  }
+
   /** The keys with a prefix that are stored at this instant. */
   public List<byte[]> keys(int shard, byte[] prefix) {
     return tables.keys(shard, prefix, StoreKeys.beyond(prefix));
@@ -197,8 +203,8 @@ public final class SimStore {
     return snapshot;
   }
 
-  private Result<Store.Fence> grant(int shard, long assignment) {
-    long epoch = tables.fence(shard, assignment);
+  private Result<Store.Fence> grant(int shard, long assignment, long above) {
+    long epoch = tables.fence(shard, assignment, above);
     if (epoch != Store.DECLINED) {
       grantNanos.computeIfAbsent(shard, _ -> new HashMap<>(4)).put(epoch, world.nanos());
     }
@@ -248,12 +254,21 @@ public final class SimStore {
 
     @Override
     public void fence(int shard, long assignment, Consumer<Result<Fence>> done) {
+      fence(shard, assignment, 0, done);
+    }
+
+    @Override
+    public void fenceAbove(int shard, long epoch, Consumer<Result<Fence>> done) {
+      fence(shard, 0, epoch, done);
+    }
+
+    private void fence(int shard, long assignment, long above, Consumer<Result<Fence>> done) {
       log(
           Store.groupOf(shard, groups),
           LogVector.NONE,
-          () -> SimLogEntry.ofFence(shard, assignment),
+          () -> SimLogEntry.ofFence(shard, assignment, above),
           () -> "fence shard " + shard + " on " + assignment,
-          () -> grant(shard, assignment),
+          () -> grant(shard, assignment, above),
           done);
     }
 

@@ -60,6 +60,16 @@ public final class RaftStore implements Store {
   }
 
   @Override
+  public void fenceAbove(int shard, long epoch, Consumer<Result<Fence>> done) {
+    recentWrites.add(shard, loop.millis());
+    Output entry = RegionRequests.fencesAbove(epoch);
+    RegionRequests.addFence(entry, shard, 0);
+    groups
+        .get(Store.groupOf(shard, groups()))
+        .request(Action.PROPOSE, entry.toBytes(), RegionRequests::readFence, done);
+  }
+
+  @Override
   public void commit(int group, Commit commit, Consumer<Result<int[]>> done) {
     fences.get(group).flush();
     recentWrites.add(commit, loop.millis());

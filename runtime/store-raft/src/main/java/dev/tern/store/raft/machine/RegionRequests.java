@@ -22,7 +22,9 @@ public final class RegionRequests {
     /** A {@link StandbyRequest}. */
     STANDBY,
     /** A {@link FillStep}. */
-    FILL
+    FILL,
+    /** An epoch, and fences that lead above it. */
+    FENCES_ABOVE
   }
 
   /** A question's first byte. */
@@ -64,6 +66,11 @@ public final class RegionRequests {
   /** Starts an entry of fences, which is answered with a {@link #readFence} for each. */
   public static Output fences() {
     return new Output().writeByte(Kind.FENCES.ordinal());
+  }
+
+  /** The same, for fences that lead above an epoch. */
+  public static Output fencesAbove(long epoch) {
+    return new Output().writeByte(Kind.FENCES_ABOVE.ordinal()).writeVarLong(epoch);
   }
 
   public static void addFence(Output fences, int shard, long assignment) {

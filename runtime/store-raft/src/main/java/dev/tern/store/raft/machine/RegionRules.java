@@ -41,13 +41,19 @@ public record RegionRules(int group, int groups) implements GroupRules {
         Commit.accept(entry, new Validation());
       }
       case STANDBY, FILL -> throw new Malformed("only a guest store takes what is shipped");
-      case FENCES -> {
-        while (entry.remaining() > 0) {
-          own(entry.readVarInt());
-          entry.readVarLong();
-        }
+      case FENCES -> validateFences(entry);
+      case FENCES_ABOVE -> {
+        entry.readVarLong();
+        validateFences(entry);
       }
       case COLD_START -> throw new Malformed("only a group's leader records a cold start");
+    }
+  }
+
+  private void validateFences(Input fences) {
+    while (fences.remaining() > 0) {
+      own(fences.readVarInt());
+      fences.readVarLong();
     }
   }
 
@@ -61,7 +67,7 @@ public record RegionRules(int group, int groups) implements GroupRules {
       throws IOException {
     Kind kind = entry.readEnum(KINDS);
     return switch (kind) {
-      case COMMIT, COMMIT_WITH_NEEDS, FENCES -> {
+      case COMMIT, COMMIT_WITH_NEEDS, FENCES, FENCES_ABOVE -> {
         LogVector needs = StandbyEntries.needs(kind, entry);
         LogVector reached = VectorRow.advance(group, index, needs, tables, writer);
         yield reached.write(changeShards(kind, term, entry, tables, writer)).toBytes();
@@ -81,6 +87,8 @@ public record RegionRules(int group, int groups) implements GroupRules {
     return switch (kind) {
       case COMMIT, COMMIT_WITH_NEEDS -> commit(entry, leastEpoch(term), tables, writer);
       case FENCES -> fence(entry, leastEpoch(term), tables, writer);
+      case FENCES_ABOVE ->
+          fence(entry, Math.max(leastEpoch(term), entry.readVarLong() + 1), tables, writer);
       case COLD_START -> endEpochs(entry.readLong(), tables, writer);
       case STANDBY, FILL -> throw new Malformed("a standby's own entries are not shipped");
     };
