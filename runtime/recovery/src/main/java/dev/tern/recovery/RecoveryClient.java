@@ -105,7 +105,7 @@ public final class RecoveryClient {
             look()
                 .thenCompose(
                     latest -> {
-                      Topology next = change.apply(latest);
+                      Topology next = withFloor(latest, change.apply(latest));
                       return askAnyHost(new RecoveryRequest.Propose(next))
                           .thenApply(
                               standing -> {
@@ -115,6 +115,17 @@ public final class RecoveryClient {
                                 return standing;
                               });
                     }));
+  }
+
+  /** Every change that takes actors back raises the floor. */
+  private Topology withFloor(Topology before, Topology next) {
+    return next.promotions() > before.promotions() || next.era() > before.era()
+        ? new Topology(
+            next.version(),
+            next.regions(),
+            next.schemas(),
+            next.ancestry().withFloorRaised(loop.wallMs()))
+        : next;
   }
 
   /** Reads a session to its end, and answers with the session's id. */

@@ -151,6 +151,7 @@ public record DirectoryState(Rows rows) {
       }
     }
     if (regions.equals(base.regions())
+        && base.floor() >= other.floor()
         && (base.version() > other.version() || base.equals(other))) {
       return base;
     }
@@ -158,6 +159,6 @@ public record DirectoryState(Rows rows) {
         Math.max(base.version(), other.version()) + 1,
         List.copyOf(regions),
         base.schemas().afterRestoring(other.schemas()),
-        base.ancestry());
+        base.ancestry().withFloorAtLeast(other.floor()));
   }
 }

@@ -280,6 +280,11 @@ public record Topology(
     return !regions.isEmpty() && founderToken() == 0 && awaitsDirectory();
   }
 
+  /** Lies above every version that a promotion or a restore may have taken back. */
+  public long floor() {
+    return ancestry.floor();
+  }
+
   /** Tells the clusters that go on from one founding from all others. */
   public long family() {
     return ancestry.family() != 0 ? ancestry.family() : founderToken();
