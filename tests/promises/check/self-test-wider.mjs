@@ -202,6 +202,7 @@ function promotionRecord() {
 }
 
 const PROMOTION_FLAWS = [
+  ["R117", "a lost version is used again", (r) => set(r.served, { version: r.tail.version })],
   ["R101", "an update from two seconds before is lost", (r) => endsAs(r.lastLedger, [5])],
   ["R101", "a marked update is lost", (r) => endsAs(r.lastVault, [])],
   ["R102", "an order that another region saw is taken back", (r) => endsAs(r.lastBoard, [])],

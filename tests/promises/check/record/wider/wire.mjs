@@ -4,7 +4,7 @@ import tls from "node:tls";
 
 const TERNS_PORT_ABOVE_HTTP = 50;
 /** The newest and the oldest that this speaks. */
-export const VERSIONS = [7, 7];
+export const VERSIONS = [8, 8];
 
 const CRC_TABLE = Int32Array.from({ length: 256 }, (_, n) => {
   for (let bit = 0; bit < 8; bit++) n = n & 1 ? 0x82f63b78 ^ (n >>> 1) : n >>> 1;
