@@ -1,6 +1,6 @@
 # C3003. A follower kept events that had been taken back
 
-**Partly fixed.**
+**Fixed.**
 
 **Found by** A test of the clients from outside.
 
@@ -10,12 +10,10 @@
 
 **Fix** A log keeps one entry more than it shows. So a follower whose numbers do not jump is always checked.
 
-**Left** One whose numbers jump is not told that earlier events were taken back too. It looks like any follower that fell behind, and to end those would refuse ordinary use. The log would have to learn of each restore, as for O909b.
-
-**Why no follower can tell** One log keeps events 1 to 3 and gets 102 more. Another goes back to event 1 and gets 104, the last 101 of them the same. Both then store the very same bytes.
+One whose numbers jump is told by the log itself, which [uses no number twice](../number-floors.md).
 
 **Tried** A follower ended whenever the log no longer had the stamp of its last event. The marked case passed. But that ends each one that has only fallen behind, whose numbers are promised to jump, so it was undone. `EventFollowerTest#oneThatHasOnlyFallenSoFarBehindGoesOn` now forbids it.
 
 **Cost** One more event in each full log.
 
-**Test** `EventFollowerTest`, whose `evenIfTheLogHasDroppedEventsThatItLacks` is expected to fail.
+**Test** `EventFollowerTest`.

@@ -1,4 +1,4 @@
-import { Invalid, Refused } from "./errors.js";
+import { Invalid, Refused, Rejected } from "./errors.js";
 import type { Reading, Watch } from "./types.js";
 
 /** The end of an actor's `EventLog`. */
@@ -58,6 +58,7 @@ export function follow<E>(
     asking = true;
     while (seen < announced && !over) {
       await query(seen).then(tell, (failure) => {
+        if (failure instanceof Rejected && failure.message === WENT_BACK) throw new Invalid(WENT_BACK);
         if (!(failure instanceof Refused)) throw failure;
         return new Promise((resume) => setTimeout(resume, RETRY_MS));
       });

@@ -77,6 +77,10 @@ namespace Tern.Wire
 
         private void Answered(Task<Events<T>> answer)
         {
+            if (answer.Exception?.InnerException is RejectedException { Message: WentBack })
+            {
+                throw new InvalidCallException(WentBack);
+            }
             if (answer.Exception?.InnerException is RefusedException)
             {
                 lock (_session.Platform.Gate)

@@ -78,6 +78,8 @@ final class EventFollower<E> implements Watch {
     asking = false;
     if (missed != null) {
       tell(missed);
+    } else if (failure instanceof Rejected && EventLog.WENT_BACK.equals(failure.getMessage())) {
+      wentBack();
     } else if (!(failure instanceof Refused) || refusals == MOST_REFUSALS) {
       end(failure);
     }
@@ -108,10 +110,7 @@ final class EventFollower<E> implements Watch {
   }
 
   private void wentBack() {
-    end(
-        new Invalid(
-            Answer.Flaw.NOT_FOUND,
-            "the log has gone back, as after a restore or a promotion; follow it anew, from 0"));
+    end(new Invalid(Answer.Flaw.NOT_FOUND, EventLog.WENT_BACK));
   }
 
   private void end(@Nullable Throwable failure) {

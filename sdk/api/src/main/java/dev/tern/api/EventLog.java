@@ -1,10 +1,14 @@
 package dev.tern.api;
 
+import dev.tern.api.spi.EventFloor;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
 
 /**
  * The latest events of an actor, as a field of its state. Return {@link #after} from a query, and
@@ -20,9 +24,15 @@ public final class EventLog<E> {
   /** An event, and when it was published. It is public only because generated code stores it. */
   public record Entry<E>(long atMs, E event) {}
 
+  static final String WENT_BACK =
+      "the log has gone back, as after a restore or a promotion; follow it anew, from 0";
+
   private int capacity;
   private long last;
   private final Deque<Entry<E>> entries = new ArrayDeque<>();
+
+  /** The last number before each leap, with the floor that the numbers then rose above. */
+  private final NavigableMap<Long, Long> leaps = new TreeMap<>();
 
   /** Keeps a hundred events. */
   public EventLog() {
@@ -37,8 +47,15 @@ public final class EventLog<E> {
     this.capacity = capacity;
   }
 
-  /** Adds an event, and returns its number. The first is 1. Call this in an update. */
+  /**
+   * Adds an event, and returns its number. Call this in an update. Numbers count from 1, and leap
+   * after a restore or a promotion, so that none is used twice.
+   */
   public long publish(Context context, E event) {
+    if (context instanceof EventFloor it && last < it.eventFloor()) {
+      leaps.put(last, it.eventFloor());
+      last = lastAbove(it.eventFloor());
+    }
     // One more is kept for its stamp, by which a follower that has missed nothing knows its place.
     if (entries.size() > capacity) {
       entries.removeFirst();
@@ -50,8 +67,11 @@ public final class EventLog<E> {
   /**
    * The events that are kept after the one of this number, or {@linkplain Events#RECENT the
    * recent}.
+   *
+   * @throws Rejected if the number is that of an event which was taken back
    */
   public Events<E> after(long number) {
+    long seen = number < 0 ? number : renumbered(number);
     List<E> found = new ArrayList<>();
     List<Integer> stamps = new ArrayList<>();
     for (Entry<E> entry : entries.reversed()) {
@@ -59,12 +79,28 @@ public final class EventLog<E> {
       boolean isEarlier =
           number < 0
               ? entry.atMs < entries.getLast().atMs - RECENT_MS
-              : last - found.size() <= number;
+              : last - found.size() <= seen;
       if (isEarlier || found.size() == capacity) {
         break;
       }
       found.add(entry.event);
     }
     return new Events<>(last, found.reversed(), stamps.reversed());
+  }
+
+  /** The events that are kept leap too, so that the numbers of a log are always consecutive. */
+  private long lastAbove(long floor) {
+    return floor + capacity + 1;
+  }
+
+  private long renumbered(long number) {
+    for (Map.Entry<Long, Long> leap : leaps.entrySet()) {
+      if (number <= leap.getKey()) {
+        number += lastAbove(leap.getValue()) - leap.getKey();
+      } else if (number < leap.getValue()) {
+        throw new Rejected(WENT_BACK);
+      }
+    }
+    return number;
   }
 }

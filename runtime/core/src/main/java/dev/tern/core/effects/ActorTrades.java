@@ -314,7 +314,7 @@ final class ActorTrades implements TradingActor {
   private void change(byte[] change, UnaryOperator<List<Effect>> filter) {
     Input in = new Input(change);
     long version = in.readVarLong();
-    if (version == seat.savedVersion() + 1) {
+    if (version > seat.savedVersion()) {
       seat.resetLive(Delta.apply(seat.savedState(), in), version);
       effects.take(filter.apply(in.readList(Effect::readAny)), seat.live());
     } else {

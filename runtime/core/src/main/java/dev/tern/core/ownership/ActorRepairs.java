@@ -104,7 +104,7 @@ final class ActorRepairs {
 
   private Answer erase() {
     if (!LiveState.isDeleted(resident.savedState())) {
-      resident.resetLive(LiveState.deletedState(), resident.savedVersion() + 1);
+      resident.resetLive(LiveState.deletedState(), resident.nextVersion());
       resident.openAffairs().erased();
     }
     clients.dropResults();
@@ -158,7 +158,8 @@ final class ActorRepairs {
     if (version > 0
         && version == call.ifVersion()
         && StateRestore.stateAfter(state, call.arguments()) instanceof byte[] earlier) {
-      resident.resetLive(earlier, version + 1);
+      resident.eventsWentBack();
+      resident.resetLive(earlier, resident.nextVersion());
       if (resident.live().unreadable() instanceof Answer refusal) {
         resident.decodingStopped();
         resident.revert();
@@ -178,7 +179,7 @@ final class ActorRepairs {
         resident.openAffairs().restored(leases);
       }
       state = earlier;
-      outcome = new Answer.Confirmed(version + 1, StoredState.NO_BYTES);
+      outcome = new Answer.Confirmed(resident.live().version(), StoredState.NO_BYTES);
     } else {
       outcome = new Answer.Rejected("the actor has changed, and is at version " + version, false);
     }

@@ -27,6 +27,7 @@ import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.shard.StoredOutcome;
 import dev.tern.core.shard.StoredOutcome.Term;
 import dev.tern.core.state.LiveState;
+import dev.tern.core.state.NumberFloors;
 import dev.tern.core.state.StateRestore;
 import dev.tern.core.state.StopCause;
 import dev.tern.core.state.StoredState;
@@ -42,6 +43,7 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
 
   static final int HAS_AFFAIRS = 2;
   static final int HAS_TRADES = 4;
+  private static final int HAS_FLOORS = 8;
 
   /**
    * Calls that would take longer together run as they arrive, where the host's intake sees what
@@ -68,6 +70,9 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
 
   private @Nullable ActorRepairs repairs;
   private long version;
+
+  /** Those that are its own, or came with it. The cluster's may be higher. */
+  private NumberFloors ownFloors = NumberFloors.NONE;
 
   /** Until when the store may hold named outcomes, which a handover must then take along. */
   private long memoriesUntilS;
@@ -105,13 +110,17 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
     if ((parts & HAS_AFFAIRS) != 0) {
       openAffairs().readHeader(in, (parts & HAS_TRADES) != 0);
     }
+    ownFloors = (parts & HAS_FLOORS) == 0 ? NumberFloors.NONE : NumberFloors.read(in);
     clientTable.readHeader(in, shiftS);
   }
 
   void writeHeader(Output out) {
+    // A region that is handed the actor may not have heard of the cluster's floor.
+    boolean hasFloors = floors().events() > (home.houses(this) ? clusterFloor() : 0);
     out.writeVarLong(version).writeVarLong(memoriesUntilS);
     out.writeByte(
         (sequencer == null ? 0 : HAS_SEQUENCER)
+            | (hasFloors ? HAS_FLOORS : 0)
             | (affairs == null ? 0 : HAS_AFFAIRS | (affairs.storesTrades() ? HAS_TRADES : 0)));
     if (sequencer != null) {
       sequencer.feed().writeHeader(out);
@@ -119,7 +128,27 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
     if (affairs != null) {
       affairs.writeHeader(out);
     }
+    if (hasFloors) {
+      floors().write(out);
+    }
     clientTable.writeHeader(out);
+  }
+
+  long nextVersion() {
+    return floors().versionAfter(version);
+  }
+
+  /** Call it before the running state is replaced by one that does not follow from it. */
+  void eventsWentBack() {
+    ownFloors = floors().withEventsTakenBack(shard.host().regionClock().nowMs());
+  }
+
+  private NumberFloors floors() {
+    return ownFloors.atLeast(clusterFloor());
+  }
+
+  private long clusterFloor() {
+    return shard.host().cluster().topology().floor();
   }
 
   @Nullable Sequencer sequencer() {
@@ -258,7 +287,7 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
         sequencer == null || !sequencer.stateIsLent(),
         "the loop touched a state that another thread is ordering");
     if (live == null) {
-      live = shard.host().instantiate(type, id, savedState(), version);
+      live = instantiate(savedState(), version);
     }
     if (affairs == null) {
       live.keepEffects(ActorEffects.ROOM_BYTES);
@@ -356,7 +385,13 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
 
   @Override
   public void resetLive(byte[] state, long liveVersion) {
-    live = shard.host().instantiate(type, id, state, liveVersion);
+    live = instantiate(state, liveVersion);
+  }
+
+  private LiveState instantiate(byte[] state, long atVersion) {
+    LiveState made = shard.host().instantiate(type, id, state, atVersion);
+    made.setFloors(floors());
+    return made;
   }
 
   @Override

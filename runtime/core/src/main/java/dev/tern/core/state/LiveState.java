@@ -100,6 +100,11 @@ public final class LiveState {
     object.startFrom(state, version == 0);
   }
 
+  /** Only an actor's owner calls this, and before the first update, so that a redo agrees. */
+  public void setFloors(NumberFloors floors) {
+    context.floors = floors;
+  }
+
   /** Stops sharing the scratch buffer, so that this object can be lent to another thread. */
   public void useOwnScratch() {
     object.useOwnScratch();
@@ -269,6 +274,7 @@ public final class LiveState {
       return StateLoss.TOO_MANY_TO_TRY;
     }
     int effectsBefore = effects.count();
+    long versionBefore = version;
     repeating = true;
     Answer answer = apply(update);
     repeating = false;
@@ -277,7 +283,7 @@ public final class LiveState {
         return object.spoil(stop.error(), StopCause.During.SAVING, update).verdict();
       }
       effects.truncate(effectsBefore);
-      version--;
+      version = versionBefore;
       sinceCheckpoint.removeLast();
       carefulBytes += object.writtenBytes();
       answer = object.whyUnsaved(update);
@@ -340,7 +346,7 @@ public final class LiveState {
       answer = Objects.requireNonNullElse(effects.keep(asked, context), answer);
     }
     if (answer instanceof Answer.Confirmed) {
-      version++;
+      version = nextVersion();
     } else if (context.tainted) {
       boolean followedOthers = !sinceCheckpoint.isEmpty();
       undo();
@@ -460,7 +466,11 @@ public final class LiveState {
     }
     // Every copy runs an update, but only its owner's first run is counted.
     boolean counted = !updating || (isOwner() && !repeating);
-    return object.invoke(turn, updating, updating ? version + 1 : version, counted);
+    return object.invoke(turn, updating, updating ? nextVersion() : version, counted);
+  }
+
+  private long nextVersion() {
+    return context.floors.versionAfter(version);
   }
 
   private void undo() {

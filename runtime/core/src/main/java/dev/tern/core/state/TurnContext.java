@@ -3,6 +3,7 @@ package dev.tern.core.state;
 import dev.tern.api.Letter;
 import dev.tern.api.Recurrence;
 import dev.tern.api.UpdateContext;
+import dev.tern.api.spi.EventFloor;
 import dev.tern.api.spi.Output;
 import dev.tern.api.spi.Utf8;
 import dev.tern.core.ActorId;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * What one run of a method sees of the world, and what it has asked for. It only takes notes. What
  * it objects to depends on the update alone, so that every copy objects alike.
  */
-final class TurnContext implements UpdateContext {
+final class TurnContext implements UpdateContext, EventFloor {
   private static final Duration LONGEST_TIMER = Duration.ofMinutes(10);
   private static final Duration LONGEST_REMINDER = Duration.ofDays(100 * 365);
   private static final int MAX_FALLBACKS = 8;
@@ -41,6 +42,8 @@ final class TurnContext implements UpdateContext {
 
   /** A query has no id to tell it from the next, and is never run again. */
   @Nullable RandomGenerator chanceOfQueries;
+
+  NumberFloors floors = NumberFloors.NONE;
 
   TurnContext(ActorId id, long secret) {
     this.id = id;
@@ -96,6 +99,11 @@ final class TurnContext implements UpdateContext {
 
   boolean deletes() {
     return deletes;
+  }
+
+  @Override
+  public long eventFloor() {
+    return floors.events();
   }
 
   @Override

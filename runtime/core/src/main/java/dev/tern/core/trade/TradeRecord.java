@@ -32,7 +32,7 @@ public record TradeRecord(long round, List<Share> shares, long beganMs) {
    * One actor's part, and its place in that actor's history.
    *
    * @param votedAt where the actor was when it ran the part
-   * @param version the one that the part gave it
+   * @param version the least that an actor with the part can be at
    * @param ticket of its hold, or 0 for the coordinator
    */
   public record Share(TradePart part, Location votedAt, long version, long ticket) {

@@ -3,6 +3,7 @@ package dev.tern.testkit.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.Events;
+import dev.tern.api.Invalid;
 import dev.tern.api.Watch;
 import dev.tern.core.data.ActorRow;
 import dev.tern.core.data.StateReader;
@@ -15,13 +16,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A program has saved the number 2. The log then goes back to its first event, and gets two more.
  */
 final class SavedEventNumberTest {
   private final Scenario scenario = new Scenario(Wiring.DIRECT);
+  private final List<String> heard = new ArrayList<>();
 
   SavedEventNumberTest() {
     scenario.deploy(new Catalog(List.of(TavernType.INSTANCE)));
@@ -36,16 +37,28 @@ final class SavedEventNumberTest {
   }
 
   @Test
-  @ExpectedToFail("O909b")
-  void itsFollowerMissesNoEventInSilence() {
+  void itsFollowerEnds() {
+    assertThat(follow(2).ended().exceptionNow()).isInstanceOf(Invalid.class);
+    assertThat(heard).isEmpty();
+  }
+
+  @Test
+  void oneFromANumberThatWasKeptGoesOn() {
+    assertThat(follow(1).ended()).isNotDone();
+    assertThat(heard).containsExactly("new", "newer");
+  }
+
+  @Test
+  void versionsGoOnCounting() {
+    assertThat(row().version()).isEqualTo(5);
+  }
+
+  private Watch follow(long after) {
     TavernRef tavern = TavernRef.of(scenario.inWest.caller(), "t");
-    List<String> heard = new ArrayList<>();
-
     Watch follower =
-        Events.follow(tavern::talk, tavern.watching()::talk, 2, (it, _) -> heard.add(it));
+        Events.follow(tavern::talk, tavern.watching()::talk, after, (it, _) -> heard.add(it));
     scenario.world.runForMs(2000);
-
-    assertThat(follower.ended().isDone() || heard.contains("new")).isTrue();
+    return follower;
   }
 
   private void say(String line) {
