@@ -225,9 +225,9 @@ final class BackupGapsTest {
     assertThat(next.call("east", SingleTraderRef.Requests.books("ana")))
         .as("Ana is deleted")
         .hasExactlyElementsOfTypes(Answer.Rejected.class);
-    assertThat(((Answer.Confirmed) next.call("east", archive).getFirst()).version())
+    assertThat(Versions.updatesIn(next.call("east", archive).getFirst()))
         .as("letters that the archive has taken")
-        .isEqualTo(((Answer.Confirmed) drill.call("east", archive).getFirst()).version());
+        .isEqualTo(Versions.updatesIn(drill.call("east", archive).getFirst()));
   }
 
   @Test
@@ -336,7 +336,7 @@ final class BackupGapsTest {
 
   private static long version(Drill in, String region, String trader) {
     Answer answer = in.call(region, SingleTraderRef.Requests.books(trader)).getFirst();
-    return ((Answer.Confirmed) answer).version();
+    return Versions.updatesIn(answer);
   }
 
   private static void deployTheMarket(Drill in) {

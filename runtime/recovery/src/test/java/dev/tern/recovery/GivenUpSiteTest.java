@@ -126,7 +126,7 @@ final class GivenUpSiteTest {
     assertThatThrownBy(() -> drill.await(reader.call(restore.request(now, givenUp, now.version()))))
         .hasMessageContaining("last with 'wes'");
     assertThat(drill.await(reader.call(restore.request(now, since, now.version()))).version())
-        .isEqualTo(now.version() + 1);
+        .matches(it -> it > now.version() && (it - now.version()) % 1_000_000 == 1);
   }
 
   /** A region on whose machines neither the operator nor the promoted region is. */

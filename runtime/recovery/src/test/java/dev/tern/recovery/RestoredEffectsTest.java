@@ -51,7 +51,7 @@ final class RestoredEffectsTest {
     drill.world.runForMs(120_000);
 
     assertThat(List.of(friend, "sleeper", "giver"))
-        .extracting(key -> confirm("south", Requests.books(key)).version())
+        .extracting(key -> Versions.updatesIn(confirm("south", Requests.books(key))))
         .as("a gift taken; a plan made and carried out; a gift given and one taken")
         .containsExactly(1L, 2L, 2L);
     assertThat(drill.call("south", Requests.books("gone")))
@@ -75,7 +75,7 @@ final class RestoredEffectsTest {
     confirm("east", Requests.give("giver", new Gift(2, "giver", friend, 1, Fate.WELCOME)));
     drill.world.runForMs(5000);
 
-    assertThat(confirm("south", Requests.books(friend)).version()).isEqualTo(2);
+    assertThat(Versions.updatesIn(confirm("south", Requests.books(friend)))).isEqualTo(2);
   }
 
   @Test
@@ -85,7 +85,8 @@ final class RestoredEffectsTest {
     confirm("west", Requests.close("not-yet-due", 300_000));
     BackupFolder backup = drill.backUp(folder, "west");
     drill.world.runForMs(90_000);
-    assertThat(confirm("east", ArchiveRef.Requests.contents("archive")).version()).isEqualTo(2);
+    assertThat(Versions.updatesIn(confirm("east", ArchiveRef.Requests.contents("archive"))))
+        .isEqualTo(2);
 
     drill.region("west").destroy();
     drill.declareLost("west");
@@ -96,7 +97,8 @@ final class RestoredEffectsTest {
 
     assertThat(drill.call("east", Requests.books("overdue")))
         .hasExactlyElementsOfTypes(Answer.Rejected.class);
-    assertThat(confirm("east", ArchiveRef.Requests.contents("archive")).version()).isEqualTo(3);
+    assertThat(Versions.updatesIn(confirm("east", ArchiveRef.Requests.contents("archive"))))
+        .isEqualTo(3);
     assertThat(drill.region("east").nodes().stream().mapToLong(SimNode::deadLetters).sum()).isOne();
   }
 
@@ -132,7 +134,7 @@ final class RestoredEffectsTest {
 
     assertThat(drill.region("east").nodes().stream().mapToLong(SimNode::deadLetters).sum()).isOne();
     Request books = MultiTraderRef.Requests.books("guild-multi").withView(View.LATEST);
-    assertThat(confirm("south", books).version()).isOne();
+    assertThat(Versions.updatesIn(confirm("south", books))).isOne();
   }
 
   private Answer.Confirmed confirm(String region, Request request) {

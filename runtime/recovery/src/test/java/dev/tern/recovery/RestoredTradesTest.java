@@ -99,11 +99,12 @@ final class RestoredTradesTest {
         .hasMessageContaining("last with 'ana'");
     Request insisted =
         restore.request(now, states.getFirst(), now.version(), StateRestore.RefusedTrades.NONE);
-    assertThat(drill.await(reader.call(insisted)).version()).isEqualTo(now.version() + 1);
+    long restored = drill.await(reader.call(insisted)).version();
+    assertThat(restored).matches(it -> it > now.version() && (it - now.version()) % 1_000_000 == 1);
     ActorRow back = drill.await(reader.get(MerchantType.INSTANCE, "bo", true));
     assertThat(drill.await(reader.call(restore.request(back, now, back.version()))).version())
         .as("a state from after the last trade")
-        .isEqualTo(now.version() + 2);
+        .isEqualTo(restored + 1);
   }
 
   @Test

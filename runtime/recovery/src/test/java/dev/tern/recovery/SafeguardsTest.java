@@ -170,12 +170,11 @@ final class SafeguardsTest {
     drill.region("west").destroy();
     drill.declareLost("west");
     drill.restore("south", backup);
-    appendToBoth("south", 4);
     drill.world.runForMs(10_000);
 
     old.forEach(heard -> assertThat(versions(heard)).isSorted().endsWith(3L));
     old.forEach(heard -> assertThat(heard.getLast()).isInstanceOf(Answer.Invalid.class));
-    looks.forEach(look -> assertThat(versions(watch(look))).containsExactly(2L));
+    looks.forEach(look -> assertThat(versions(watch(look))).containsExactly(1L));
 
     List<Answer> resumed = new ArrayList<>();
     drill

@@ -154,7 +154,7 @@ final class SecondLifeTest {
     alone.world.runForMs(5000);
 
     Answer books = alone.call("west", SingleTraderRef.Requests.books(friend)).getFirst();
-    assertThat(((Answer.Confirmed) books).version()).as("gifts that arrived").isEqualTo(2);
+    assertThat(Versions.updatesIn(books)).as("gifts that arrived").isEqualTo(2);
   }
 
   @Test
@@ -271,7 +271,7 @@ final class SecondLifeTest {
 
   private static long versionOf(Drill in, String trader) {
     Answer answer = in.call("east", SingleTraderRef.Requests.books(trader)).getFirst();
-    return ((Answer.Confirmed) answer).version();
+    return Versions.updatesIn(answer);
   }
 
   private static String traderIn(int shard) {

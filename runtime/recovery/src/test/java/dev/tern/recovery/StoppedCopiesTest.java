@@ -72,7 +72,7 @@ final class StoppedCopiesTest {
         .extracting(this::inquire)
         .hasExactlyElementsOfTypes(
             Answer.Confirmed.class, Answer.Rejected.class, Answer.Confirmed.class);
-    assertThat(((Answer.Confirmed) inquire(receipts.getLast())).version()).isEqualTo(3);
+    assertThat(Versions.updatesIn(inquire(receipts.getLast()))).isEqualTo(3);
   }
 
   @ParameterizedTest
