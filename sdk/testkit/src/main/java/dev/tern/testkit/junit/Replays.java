@@ -5,6 +5,7 @@ import dev.tern.api.Letter;
 import dev.tern.api.UpdateContext;
 import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.ActorType;
+import dev.tern.api.spi.EventFloor;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.CallId;
@@ -65,6 +66,7 @@ final class Replays {
       Class<?>[] contextTypes,
       String key,
       Instant now,
+      long eventFloor,
       long seed) {
 
     /** Runs it, notes the outcome, and passes what it asks for on to the real context, if any. */
@@ -76,6 +78,7 @@ final class Replays {
               switch (called.getName()) {
                 case "key" -> key;
                 case "now" -> now;
+                case "eventFloor" -> eventFloor;
                 case "random" -> random;
                 default -> {
                   asked.add(
@@ -244,6 +247,7 @@ final class Replays {
               context.getClass().getInterfaces(),
               context.key(),
               context.now(),
+              context instanceof EventFloor it ? it.eventFloor() : 0,
               context.random().nextLong());
       bytes += OVERHEAD_BYTES + 2L * turn.before().length;
       noted.add(new Noted(turn, new ArrayList<>(1)));
