@@ -6,6 +6,7 @@ import dev.tern.api.Letter;
 import dev.tern.api.UpdateContext;
 import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.ActorType;
+import dev.tern.api.spi.EventFloor;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.CallId;
