@@ -1,5 +1,8 @@
 package dev.tern.recovery;
 
+import java.util.stream.IntStream;
+import static dev.tern.recovery.Checksums.digest;
+import dev.tern.core.store.StoredShard;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.Formats;
@@ -30,7 +33,6 @@ import org.jspecify.annotations.Nullable;
  */
 public record BackupFolder(Path path, BackupFiles files, @Nullable BackupReader earlier) {
   private static final String MANIFEST = "manifest";
-  private static final int DIGEST_CHARS = 64;
 
   public BackupFolder(Path path) {
     this(path, new DiskBackupFiles(path));
@@ -66,7 +68,7 @@ public record BackupFolder(Path path, BackupFiles files, @Nullable BackupReader 
 
   /** The same, for the manifest alone. */
   public BackupManifest describe() {
-    if (!files.exists(MANIFEST)) {
+    if (!hasManifest()) {
       throw new RecoveryFailed(
           path
               + " has no manifest, so it is not a backup, or one that never finished. Use another. If it is a folder of backups, name one of those in it.");
@@ -81,40 +83,20 @@ public record BackupFolder(Path path, BackupFiles files, @Nullable BackupReader 
     return BackupLayout.readManifest(format, in.readRaw(in.remaining()));
   }
 
-  /** Those that the cluster had recorded, and those that it was told of later. */
+  boolean hasManifest() {
+    return files.exists(MANIFEST);
+  }
+
+  /** Those that the cluster had recorded. Up to format 6, also those that it was told of later. */
   List<Erasure> erasures(int shard) {
     return files.exists(erasuresOf(shard))
-        ? loadSealed(erasuresOf(shard)).readList(it -> Erasure.read(it.readBytes()))
+        ? ErasureList.read(loadSealed(erasuresOf(shard)))
         : List.of();
   }
 
-  /** Has every restore from this backup leave an actor out. */
-  public void note(Erasure erasure) {
-    int shard = erasure.actor().shard();
-    List<Erasure> known = erasures(shard);
-    if (known.contains(erasure)) {
-      return;
-    }
-    try {
-      files.replace(
-          erasuresOf(shard), sealed(Stream.concat(known.stream(), Stream.of(erasure)).toList()));
-      files.syncNames();
-    } catch (IOException e) {
-      throw unwritable(e);
-    }
-  }
-
-  private static byte[] sealed(List<Erasure> erasures) {
-    return sealed(
-        new Output().writeList(erasures, (it, to) -> to.writeBytes(it.toBytes())).toBytes());
-  }
-
-  /** Such a file begins with the digest of the rest. */
-  private static byte[] sealed(byte[] body) {
-    return new Output()
-        .writeRaw(digest(body).getBytes(StandardCharsets.US_ASCII))
-        .writeRaw(body)
-        .toBytes();
+  /** The same, of every shard. */
+  Stream<Erasure> erasures() {
+    return IntStream.range(0, Limits.SHARDS).mapToObj(this::erasures).flatMap(List::stream);
   }
 
   private void deleteIfThere(String name) throws IOException {
@@ -124,10 +106,7 @@ public record BackupFolder(Path path, BackupFiles files, @Nullable BackupReader 
   }
 
   private Input loadSealed(String name) {
-    byte[] file = load(name);
-    int split = Math.min(DIGEST_CHARS, file.length);
-    byte[] body = Arrays.copyOfRange(file, split, file.length);
-    return new Input(checked(name, body, new String(file, 0, split, StandardCharsets.US_ASCII)));
+    return Checksums.unseal(load(name)).orElseThrow(() -> damaged(name));
   }
 
   /** A shard's actors in each of the manifest's regions, and then in any further readings. */
@@ -185,7 +164,7 @@ public record BackupFolder(Path path, BackupFiles files, @Nullable BackupReader 
     save(nameOf(shard), file);
     List<Erasure> erasures = snapshots.stream().flatMap(ShardBackup::erasures).distinct().toList();
     if (!erasures.isEmpty()) {
-      save(erasuresOf(shard), sealed(erasures));
+      save(erasuresOf(shard), ErasureList.toFile(erasures));
     }
     return digest(file);
   }
@@ -208,7 +187,7 @@ public record BackupFolder(Path path, BackupFiles files, @Nullable BackupReader 
   void finish(BackupManifest manifest) {
     Output out = new Output().writeVarLong(manifest.format());
     manifest.write(out);
-    save(MANIFEST, sealed(out.toBytes()));
+    save(MANIFEST, Checksums.seal(out.toBytes()));
     try {
       files.syncNames();
     } catch (IOException e) {
@@ -227,11 +206,15 @@ public record BackupFolder(Path path, BackupFiles files, @Nullable BackupReader 
 
   private byte[] checked(String name, byte[] bytes, String digest) {
     if (!digest(bytes).equals(digest)) {
-      throw new RecoveryFailed(
-          path.resolve(name)
-              + " is damaged: its checksum is wrong. Fetch the backup again, or use another.");
+      throw damaged(name);
     }
     return bytes;
+  }
+
+  private RecoveryFailed damaged(String name) {
+    return new RecoveryFailed(
+        path.resolve(name)
+            + " is damaged: its checksum is wrong. Fetch the backup again, or use another.");
   }
 
   private byte[] load(String name) {
@@ -268,11 +251,4 @@ public record BackupFolder(Path path, BackupFiles files, @Nullable BackupReader 
     return "base-" + nameOf(shard);
   }
 
-  private static String digest(byte[] bytes) {
-    try {
-      return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(bytes));
-    } catch (NoSuchAlgorithmException e) {
-      throw new AssertionError("every JDK has SHA-256", e);
-    }
-  }
 }

@@ -1,5 +1,6 @@
 package dev.tern.recovery;
 
+import dev.tern.core.directory.Standby;
 import static java.util.Objects.requireNonNull;
 
 import dev.tern.api.spi.Input;
@@ -42,16 +43,49 @@ public record BackupManifest(
     List<Integer> untrusted,
     boolean cut) {
   private static final int FIRST_TO_HOLD_LETTERS = 3;
-  private static final int FIRST_TO_SAVE_CLOCKS = 6;
+  private static final int FIRST_WITH_ERASURE_LIST = 7;
 
   /** Whether the release that took this backup held letters while it ran. */
   boolean heldLetters() {
     return format >= FIRST_TO_HOLD_LETTERS;
   }
 
-  /** Whether it had each shard save its clock, so that no later backup has an earlier one. */
-  boolean savedClocks() {
-    return format >= FIRST_TO_SAVE_CLOCKS;
+  /** Whether the command that took it kept an {@link ErasureList} beside it. */
+  boolean hasErasureList() {
+    return format >= FIRST_WITH_ERASURE_LIST;
+  }
+
+  /** Whether a new cluster can start on it as after a power cut. */
+  public boolean isWholeCut() {
+    return cut && isComplete();
+  }
+
+  /**
+   * As if it had been taken of a cluster that was restored from it whole, whose regions have these
+   * ids. This itself if the topology is of any other.
+   */
+  BackupManifest asInheritedBy(Topology heir) {
+    if (heir.ancestry().backup() != id() || heir.awaitsBackup() || isOf(heir)) {
+      return this;
+    }
+    List<Topology.Region> inherited =
+        topology.regions().stream()
+            .map(it -> it.takenOverBy(requireNonNull(heir.region(it.id()))).with(Standby.NEVER))
+            .toList();
+    return new BackupManifest(
+        format,
+        layout,
+        cluster,
+        startedAt,
+        new Topology(topology.version(), inherited, topology.schemas(), heir.ancestry()),
+        regions,
+        actors,
+        inTransit,
+        digests,
+        stopped,
+        List.of(),
+        untrusted,
+        cut);
   }
 
   public List<String> regionNames() {
@@ -71,7 +105,7 @@ public record BackupManifest(
     return regions.stream().filter(this::mayBeStale).map(id -> region(id).name()).toList();
   }
 
-  private boolean mayBeStale(int region) {
+  boolean mayBeStale(int region) {
     return stopped || untrusted.contains(region);
   }
 
@@ -122,7 +156,7 @@ public record BackupManifest(
         .reduce(0, (sum, next) -> 31 * sum + next);
   }
 
-  /** The first region that was the cluster's own. It has a higher id in each successor. */
+  /** The first region that was the cluster's own. Its id is no lower in any successor. */
   Topology.Region founder() {
     return topology.regions().stream().filter(it -> !it.former()).findFirst().orElseThrow();
   }

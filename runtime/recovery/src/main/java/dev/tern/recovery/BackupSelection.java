@@ -1,5 +1,6 @@
 package dev.tern.recovery;
 
+import java.time.Instant;
 import static java.util.Objects.requireNonNull;
 
 import dev.tern.core.Limits;
@@ -14,15 +15,13 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Which of the backups that a restore is given it uses, and which of two is the later. It goes by
- * what they hold, and never by their dates or the order in which they were named.
+ * Which of the backups that a restore is given it uses. Which of two is the later, the operator has
+ * said: nothing in them tells an earlier backup from one of a history that was given up.
  */
 final class BackupSelection {
   /** How a snapshot stands to the history that the cluster went on with. */
   enum Branch {
     MAIN,
-    /** A complete backup from after a loss or a promotion is given too, and may lack its actors. */
-    OUTDATED,
     /** It may hold updates that a promotion gave up, whose versions were then used again. */
     GIVEN_UP,
     /** It may hold updates that a restore of its region gave up, by going without it. */
@@ -30,75 +29,44 @@ final class BackupSelection {
   }
 
   /** One snapshot of a region's shard, in a backup that is used. */
-  record Reading(
-      ShardBackup snapshot,
-      BackupManifest manifest,
-      int region,
-      Branch branch,
-      StoreProgress progress) {
-    /** Whether the other has all that had happened here. */
-    private boolean ledTo(Reading other) {
-      return region == other.region && LATER.compare(this, other) <= 0;
+  record Reading(ShardBackup snapshot, Source source, int region, Branch branch) {
+    BackupManifest manifest() {
+      return source.manifest();
     }
 
     boolean predates(Topology other) {
-      return manifest.predatesPromotion(region, other);
+      return manifest().predatesPromotion(region, other);
     }
   }
-
-  /** When a complete backup was taken. While one runs, only the progress can change. */
-  private record Moment(int joined, int gone, int promotions, StoreProgress progress) {
-    static final Comparator<Moment> BY_HISTORY =
-        Comparator.comparingInt(Moment::joined)
-            .thenComparingInt(Moment::gone)
-            .thenComparingInt(Moment::promotions)
-            .thenComparingLong(it -> it.progress.acceptedLosses());
-    static final Comparator<Moment> ORDER = BY_HISTORY.thenComparing(Moment::progress);
-
-    static Moment of(Source complete) {
-      BackupManifest manifest = complete.manifest();
-      int joined = manifest.topology().regions().size();
-      int read = manifest.regions().size();
-      return new Moment(
-          joined,
-          joined - read,
-          manifest.topology().promotions(),
-          IntStream.range(0, Limits.SHARDS)
-              .boxed()
-              .flatMap(shard -> complete.folder().read(manifest, shard).stream().limit(read))
-              .map(ShardBackup::progress)
-              .reduce(StoreProgress.NONE, StoreProgress::plus));
-    }
-  }
-
-  /** Of two that are level, stopped disks have the copies as well. */
-  private static final Comparator<Reading> LATER =
-      Comparator.<Reading>comparingInt(it -> it.manifest.topology().standby(it.region).siteTerm())
-          .thenComparing(Reading::progress)
-          .thenComparing(it -> it.manifest.stopped());
 
   private final Topology now;
   private final List<Source> given;
   private final List<Source> used;
 
-  /** Empty until {@link #rank}, and unless several backups {@link #goBackTogether}. */
-  private final IdentityHashMap<BackupManifest, Moment> moments = new IdentityHashMap<>();
-
   BackupSelection(Topology now, List<Source> given) {
     this.now = now;
     this.given = given;
-    this.used = given.stream().filter(it -> whyLeftOut(it.manifest()).isEmpty()).toList();
+    this.used = given.stream().filter(it -> whyLeftOut(it).isEmpty()).toList();
   }
 
   List<Source> used() {
     return used;
   }
 
+  /** When the latest backup of a region began. Stopped disks may be of any age, and do not count. */
+  Optional<Instant> latestStart(Topology.Region region) {
+    return used.stream()
+        .map(Source::manifest)
+        .filter(it -> !it.stopped() && it.regions().contains(region.id()))
+        .map(BackupManifest::startedAt)
+        .max(Comparator.naturalOrder());
+  }
+
   /** A line for each of the others. */
   List<String> leftOut() {
     return given.stream()
         .filter(it -> !used.contains(it))
-        .map(it -> "Leaving out %s: %s.".formatted(it.folder().path(), whyLeftOut(it.manifest())))
+        .map(it -> "Leaving out %s: %s.".formatted(it.folder().path(), whyLeftOut(it)))
         .toList();
   }
 
@@ -116,56 +84,33 @@ final class BackupSelection {
    */
   boolean goBackTogether() {
     return now.awaitsDirectory()
+        && used.size() <= 1
         && used.stream()
             .map(Source::manifest)
             .allMatch(it -> it.isComplete() && givenUpIn(it).isEmpty())
         && now.regions().stream().noneMatch(it -> it.standing().lost() && !it.former());
   }
 
-  /**
-   * Reads backups that go back together, to put them in one order for all shards. Delivering a
-   * letter changes no version in its sender's shard, so that alone cannot tell. If neither of two
-   * is the later in every shard, they ran at once, and no letter passed between them.
-   */
-  void rank() {
-    if (used.size() > 1 && goBackTogether()) {
-      used.forEach(it -> moments.put(it.manifest(), Moment.of(it)));
-    }
+  /** The one backup that a new cluster uses, if that is a cut of all its regions. */
+  Optional<Source> wholeCut() {
+    return used.stream()
+        .filter(it -> now.awaitsDirectory() && used.size() == 1 && it.manifest().isWholeCut())
+        .findAny();
   }
 
-  /** All that is used of a shard. Of one region, the latest comes first. */
+  /** All that is used of a shard. */
   List<Reading> read(int shard) {
     List<Reading> readings = new ArrayList<>();
     for (Source source : used) {
       BackupManifest manifest = source.manifest();
       List<ShardBackup> snapshots = source.folder().read(manifest, shard);
-      int regions = manifest.regions().size();
       // Further rounds have only the actors that were on the move, or a rival history.
       for (int i = 0; i < snapshots.size(); i++) {
-        int region = manifest.regions().get(i % regions);
-        StoreProgress progress = snapshots.get(i % regions).progress();
-        readings.add(
-            new Reading(snapshots.get(i), manifest, region, branchOf(manifest, region), progress));
+        int region = manifest.regions().get(i % manifest.regions().size());
+        readings.add(new Reading(snapshots.get(i), source, region, branchOf(manifest, region)));
       }
     }
-    List<Reading> rightful = readings.stream().filter(it -> !isPassedOver(it)).toList();
-    readings.replaceAll(
-        it ->
-            isPassedOver(it) && rightful.stream().noneMatch(it::ledTo)
-                ? new Reading(it.snapshot, it.manifest, it.region, Branch.PASSED_OVER, it.progress)
-                : it);
-    Comparator<Reading> later =
-        moments.isEmpty()
-            ? LATER
-            : Comparator.comparing(it -> requireNonNull(moments.get(it.manifest)), Moment.ORDER);
-    readings.sort(later.reversed());
     return readings;
-  }
-
-  private boolean isPassedOver(Reading reading) {
-    return passedOver(reading.manifest, reading.region)
-        .filter(this::hasRightfulBackups)
-        .isPresent();
   }
 
   /**
@@ -200,16 +145,24 @@ final class BackupSelection {
   }
 
   private Branch branchOf(BackupManifest backup, int region) {
-    if (givenUpIn(backup).contains(region)) {
-      return Branch.GIVEN_UP;
+    if (passedOver(backup, region).filter(this::hasRightfulBackups).isPresent()) {
+      return Branch.PASSED_OVER;
     }
-    return moments.get(backup) instanceof Moment own
-            && moments.values().stream().anyMatch(it -> Moment.BY_HISTORY.compare(own, it) < 0)
-        ? Branch.OUTDATED
-        : Branch.MAIN;
+    return givenUpIn(backup).contains(region) ? Branch.GIVEN_UP : Branch.MAIN;
   }
 
-  private String whyLeftOut(BackupManifest backup) {
+  /** Whether it has every actor, and nothing that was given up. */
+  private boolean suffices(BackupManifest backup) {
+    return backup.isComplete()
+        && givenUpIn(backup).isEmpty()
+        && backup.regions().stream().allMatch(it -> passedOver(backup, it).isEmpty());
+  }
+
+  private String whyLeftOut(Source source) {
+    BackupManifest backup = source.manifest();
+    if (given.stream().anyMatch(it -> it.rank() > source.rank() && suffices(it.manifest()))) {
+      return "a newer backup is whole";
+    }
     if (backup.stopped() && passedOver(backup, backup.regions().getFirst()).isPresent()) {
       return backup.regionNames().getFirst() + " has been restored without these disks";
     }

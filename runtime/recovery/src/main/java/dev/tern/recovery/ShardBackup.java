@@ -1,5 +1,7 @@
 package dev.tern.recovery;
 
+import java.util.Set;
+import dev.tern.core.store.StoredShard;
 import static java.util.Objects.requireNonNull;
 
 import dev.tern.api.spi.Answer;
@@ -181,6 +183,17 @@ final class ShardBackup {
         .map(it -> Erasure.read(it.value()));
   }
 
+  /** The record of one actor's, if there is one. */
+  Set<Erasure> erasuresOf(ActorId actor) {
+    return rows.get(StoreKeys.erasure(actor)) instanceof byte[] it
+        ? Set.of(Erasure.read(it))
+        : Set.of();
+  }
+
+  boolean hasUnfinishedTasks() {
+    return under(StoreKeys.outboxes()).anyMatch(it -> StoreKeys.isTaskMark(it.key()));
+  }
+
   boolean anyHasAffairs() {
     return under(StoreKeys.images(StoreKeys.Role.HOME))
         .anyMatch(it -> OwnershipHeader.hasAffairs(it.value()));
@@ -238,20 +251,6 @@ final class ShardBackup {
     return rows.get(StoreKeys.acceptedLosses()) instanceof byte[] it
         ? new Input(it).readVarLong()
         : 0;
-  }
-
-  /** A handover's version does not count, since it goes with no rise of the generation. */
-  StoreProgress progress() {
-    return sightings()
-        .map(
-            it ->
-                new StoreProgress(
-                    0,
-                    BigInteger.valueOf(it.location().generation()),
-                    it.kind() == LocationReport.Kind.RESIDENT ? version(it.actor()) : 0,
-                    0))
-        .reduce(
-            new StoreProgress(acceptedLosses(), BigInteger.ZERO, 0, clockS), StoreProgress::plus);
   }
 
   ActorRow row(ActorId held) {

@@ -42,20 +42,45 @@ final class ShardRestore {
   private static final int ACTORS_AT_ONCE = 256;
   private static final int ACTORS_AT_ONCE_BYTES = 1 << 20;
 
-  /**
-   * Within a generation, an actor is first handed over and only then resident. Its version says
-   * more of which backup is the later than do the clocks of the machines that took them, unless an
-   * accepted loss has taken it back.
-   */
-  private static final Comparator<Relic> LATER =
+  /** Within a generation, an actor is first handed over and only then resident. */
+  private static final Comparator<Relic> BY_MOVES =
       Comparator.<Relic>comparingLong(it -> it.sighting().location().generation())
-          .thenComparing(it -> it.sighting().kind())
-          .thenComparingLong(it -> it.snapshot().acceptedLosses())
-          .thenComparingLong(it -> it.snapshot().version(it.sighting().actor()));
+          .thenComparing(it -> it.sighting().kind());
 
-  /** A state that an actor could go on from, and the topology under which it was read. */
+  /** An accepted loss has taken versions back. Of two that are level, stopped disks have more. */
+  private static final Comparator<Relic> BY_CONTENTS =
+      Comparator.<Relic>comparingLong(it -> it.snapshot().acceptedLosses())
+          .thenComparingLong(it -> it.snapshot().version(it.sighting().actor()))
+          .thenComparingLong(it -> it.snapshot().clockS())
+          .thenComparing(it -> it.rank() == Relic.UNKNOWN_AGE);
+
+  /**
+   * A state that an actor could go on from, and the topology under which it was read.
+   *
+   * @param rank that of its backup, unless it is from disks that may have gone back
+   */
   private record Relic(
-      LocationReport sighting, ShardBackup snapshot, Topology then, Branch branch) {
+      LocationReport sighting, ShardBackup snapshot, Topology then, Branch branch, int rank) {
+    static final int UNKNOWN_AGE = -1;
+
+    Relic(LocationReport sighting, Reading in) {
+      this(
+          sighting,
+          in.snapshot(),
+          in.manifest().topology(),
+          in.branch(),
+          in.manifest().mayBeStale(in.region()) ? UNKNOWN_AGE : in.source().rank());
+    }
+
+    boolean isLaterThan(Relic other) {
+      boolean ranked = rank != UNKNOWN_AGE && other.rank != UNKNOWN_AGE;
+      return BY_MOVES
+              .thenComparingInt(it -> ranked ? it.rank : 0)
+              .thenComparing(BY_CONTENTS)
+              .compare(this, other)
+          > 0;
+    }
+
     String regionName() {
       return then.region(sighting.location().region()) instanceof Topology.Region it
           ? it.name()
@@ -145,7 +170,7 @@ final class ShardRestore {
       }
       if (dossiers.get(sighting.actor()) instanceof Dossier known
           && !(givenUp && known.relic instanceof Relic other && reading.predates(other.then()))) {
-        offer(new Relic(sighting, snapshot, reading.manifest().topology(), reading.branch()));
+        offer(new Relic(sighting, reading));
       }
     }
     if (reading.manifest().stopped()
@@ -181,7 +206,7 @@ final class ShardRestore {
   /** A trade that a promotion may have given up counts only if an actor goes on from after it. */
   CompletableFuture<Void> addBackedUpTrades(TradeLedger trades) {
     List<Reading> givenUp = readings(Branch.GIVEN_UP).toList();
-    for (Reading reading : readings(Branch.MAIN, Branch.OUTDATED).toList()) {
+    for (Reading reading : readings(Branch.MAIN).toList()) {
       boolean beforeAny =
           givenUp.stream().noneMatch(it -> it.predates(reading.manifest().topology()));
       reading.snapshot().tradeRecords().forEach(beforeAny ? trades::addOfEveryBranch : trades::add);
@@ -204,14 +229,14 @@ final class ShardRestore {
   }
 
   private CompletableFuture<Void> gather() {
-    readings(Branch.MAIN, Branch.OUTDATED).forEach(this::consider);
+    readings(Branch.MAIN).forEach(this::consider);
     return ShardSweep.together(survivors, this::survey)
         .thenRun(() -> readings(Branch.GIVEN_UP).forEach(this::consider))
         .thenRun(() -> readings(Branch.PASSED_OVER).forEach(this::offerEmigrants));
   }
 
-  private Stream<Reading> readings(Branch... branches) {
-    return readings.stream().filter(it -> List.of(branches).contains(it.branch()));
+  private Stream<Reading> readings(Branch branch) {
+    return readings.stream().filter(it -> it.branch() == branch);
   }
 
   /** The restore of a region gave up nothing of an actor that had left it. */
@@ -222,8 +247,7 @@ final class ShardRestore {
         if (last.region() != reading.region()
             && last.era() == then.location().era()
             && last.generation() >= then.location().generation()) {
-          offer(
-              new Relic(then, reading.snapshot(), reading.manifest().topology(), Branch.OUTDATED));
+          offer(new Relic(then, reading));
         }
       }
     }
@@ -248,9 +272,32 @@ final class ShardRestore {
 
   private CompletableFuture<Void> plan(TradeLedger trades, Erasures erasures) {
     trades.of(shard).forEach(this::consider);
+    readings.forEach(it -> it.snapshot().erasures().forEach(erasures::add));
     return gather()
+        .thenRun(() -> erasures.actorsIn(shard).forEach(it -> considerErased(it, erasures)))
         .thenRun(
             () -> dossiers.forEach((actor, dossier) -> decide(actor, dossier, trades, erasures)));
+  }
+
+  /**
+   * Its erasure may be all that is known of an actor. One that lives in a survivor has been
+   * reported, unless only another cluster of the family has erased it.
+   */
+  private void considerErased(ActorId actor, Erasures erasures) {
+    if (topology.awaitsDirectory() || erasures.isKnownToSurvivors(actor)) {
+      if (!dossiers.containsKey(actor) && topology.schemas().latest().hasType(actor.type())) {
+        LocationReport sighting =
+            new LocationReport(actor, LocationReport.Kind.POINTER, new Location(lost.id(), 1));
+        dossierOf(sighting).past.add(sighting);
+      }
+    }
+    if (topology.awaitsDirectory()) {
+      erasures.after(actor, Set.of()).ifPresent(this::record);
+    }
+  }
+
+  private void record(Erasure erasure) {
+    survivors.forEach(it -> it.memories.add(Erasures.rowOf(erasure)));
   }
 
   private CompletableFuture<Void> survey(Witness witness) {
@@ -286,13 +333,13 @@ final class ShardRestore {
                         it ->
                             it.kind() == LocationReport.Kind.MOVING
                                 && dossiers.containsKey(it.actor()))
-                    .forEach(it -> offer(new Relic(it, snapshot, topology, Branch.MAIN))));
+                    .forEach(it -> offer(new Relic(it, snapshot, topology, Branch.MAIN, Relic.UNKNOWN_AGE))));
   }
 
   private void offer(Relic relic) {
     Dossier dossier = dossierOf(relic.sighting());
     if (relic.sighting().holdsState()
-        && (dossier.relic == null || LATER.compare(relic, dossier.relic) > 0)) {
+        && (dossier.relic == null || relic.isLaterThan(dossier.relic))) {
       dossier.relic = relic;
     }
   }
@@ -316,12 +363,13 @@ final class ShardRestore {
       case RestoreDecision.Stranded(Location lastKnown)
           when erasureAfter(actor, dossier, erasures) instanceof Erasure erasure -> {
         Location at = lastKnown.restoredIn(heir.region.id(), topology.era());
-        byte[] header = OwnershipHeader.bare(at, erasure.version());
+        byte[] header =
+            new OwnershipHeader(OwnershipHeader.Standing.MOVING, at).bare(erasure.version());
+        record(erasure);
         heir.actors.add(
             new ShardMessage.Handover(
                 actor, 0, header, LiveState.deletedState(), List.of(), List.of()));
-        progress.accept(
-            "'%s' was erased after its backup, and stays deleted.".formatted(actor.key()));
+        progress.accept(Erasures.report(actor));
         publish(actor, dossier, at);
       }
       case RestoreDecision.Stranded(Location lastKnown)
@@ -358,13 +406,9 @@ final class ShardRestore {
   }
 
   private static @Nullable Erasure erasureAfter(ActorId actor, Dossier dossier, Erasures erasures) {
-    return erasures.of(actor).stream()
-        .filter(
-            it ->
-                !(dossier.relic instanceof Relic relic)
-                    || it.covers(Lineage.of(relic.then()), relic.snapshot().version(actor)))
-        .findFirst()
-        .orElse(null);
+    Set<Erasure> recorded =
+        dossier.relic instanceof Relic relic ? relic.snapshot().erasuresOf(actor) : Set.of();
+    return erasures.after(actor, recorded).orElse(null);
   }
 
   private void revive(Relic relic, Witness home, Location at, TradeLedger trades) {
@@ -375,8 +419,7 @@ final class ShardRestore {
             actor, trades, relic.sighting().location(), from.version(actor), from.trades(actor));
     missed.report(progress);
     missedTrades.put(actor, missed);
-    // An actor that is redone doubts its letters, even if all others go back together.
-    if (missed.toRedo().isEmpty() && relic.branch() != Branch.OUTDATED) {
+    if (missed.toRedo().isEmpty()) {
       home.actors.add(from.handover(actor, at));
     } else {
       home.traders.add(
@@ -385,7 +428,7 @@ final class ShardRestore {
   }
 
   private CompletableFuture<Void> installTraders(Witness witness) {
-    return inTurn(witness.traders, it -> envoy.ask(witness.region, shard, it));
+    return Batches.inTurn(witness.traders, it -> envoy.ask(witness.region, shard, it));
   }
 
   /**
@@ -425,7 +468,7 @@ final class ShardRestore {
 
   private CompletableFuture<Void> installActors(Witness witness) {
     Stream<List<ShardMessage>> actors =
-        chunks(
+        Batches.of(
                 witness.actors,
                 it -> Math.max(it.state().length, ACTORS_AT_ONCE_BYTES / ACTORS_AT_ONCE),
                 ACTORS_AT_ONCE_BYTES)
@@ -435,15 +478,15 @@ final class ShardRestore {
   }
 
   private static Stream<List<ShardMessage>> bequests(List<Store.Entry> memories) {
-    return chunks(memories, Store.Entry::sizeBytes, MEMORIES_A_PARCEL_BYTES).stream()
+    return Batches.of(memories, Store.Entry::sizeBytes, MEMORIES_A_PARCEL_BYTES).stream()
         .map(some -> List.of(new ShardMessage.Bequest(0, some, List.of())));
   }
 
   /** Has a witness's sequencers order the journals, and then gives the heir the receipts. */
   private CompletableFuture<Void> settleCopies(Witness witness) {
     List<Store.Entry> receipts = new ArrayList<>();
-    return inTurn(
-            chunks(witness.copies, _ -> 1, JOURNALS_AT_ONCE),
+    return Batches.inTurn(
+            Batches.of(witness.copies, _ -> 1, JOURNALS_AT_ONCE),
             some -> ShardSweep.together(some, left -> settle(witness, left, receipts)))
         .thenCompose(_ -> install(heir, bequests(receipts).toList()));
   }
@@ -478,14 +521,14 @@ final class ShardRestore {
   private CompletableFuture<Void> installPointers(Witness witness) {
     return install(
         witness,
-        chunks(witness.pointers, _ -> 1, POINTERS_A_PARCEL).stream()
+        Batches.of(witness.pointers, _ -> 1, POINTERS_A_PARCEL).stream()
             .map(some -> List.<ShardMessage>of(new ShardMessage.Bequest(0, List.of(), some)))
             .toList());
   }
 
   /** The parcels of a round go together, and each round waits for the one before. */
   private CompletableFuture<Void> install(Witness witness, List<List<ShardMessage>> rounds) {
-    return inTurn(
+    return Batches.inTurn(
         rounds,
         round ->
             ShardSweep.together(
@@ -495,29 +538,6 @@ final class ShardRestore {
                         witness.region,
                         shard,
                         new RecoveryRequest.Install(witness.session, parcel))));
-  }
-
-  private static <T> CompletableFuture<Void> inTurn(
-      List<T> rounds, Function<T, CompletableFuture<?>> action) {
-    CompletableFuture<?> done = completedFuture(null);
-    for (T round : rounds) {
-      done = done.thenCompose(_ -> action.apply(round));
-    }
-    return done.thenRun(() -> {});
-  }
-
-  private static <T> List<List<T>> chunks(List<T> all, ToIntFunction<T> weight, int limit) {
-    List<List<T>> chunks = new ArrayList<>();
-    long filled = limit;
-    for (T each : all) {
-      if (filled >= limit) {
-        chunks.add(new ArrayList<>());
-        filled = 0;
-      }
-      chunks.getLast().add(each);
-      filled += weight.applyAsInt(each);
-    }
-    return chunks;
   }
 
   private Dossier dossierOf(LocationReport sighting) {

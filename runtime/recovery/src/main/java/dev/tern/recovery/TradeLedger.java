@@ -90,7 +90,7 @@ final class TradeLedger {
 
   private void take(Store.Entry row, Erasures erasures) {
     if (StoreKeys.isErasure(row.key())) {
-      erasures.add(Erasure.read(row.value()));
+      erasures.addFromSurvivor(Erasure.read(row.value()));
     } else {
       add(row);
     }

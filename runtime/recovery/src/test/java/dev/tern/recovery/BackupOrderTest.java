@@ -1,5 +1,6 @@
 package dev.tern.recovery;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static dev.tern.recovery.Merchants.deal;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,37 +19,30 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Much changes in an actor while its version stays. The later backup wins, whatever its date. */
+/** Much changes in an actor while its version stays. The backup that is named as newer wins. */
 final class BackupOrderTest {
   private final Drill drill = new Drill(1, "tern", 0, "west", "east", "south");
   private final Merchants market = Merchants.open(drill);
   @TempDir Path parent;
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aLetterThatPassedBetweenTwoWholeBackupsHasOneTurn(boolean earlierFirst) {
+  @Test
+  void aLetterThatPassedBetweenTwoWholeBackupsHasOneTurn() {
     market.in("east").create(Merchant.NOTARY);
     market.create("ana", "bo");
     SimLinks.Cut cut = drill.silence("west", "east");
     market.confirm(deal(1, 10, "ana", "bo"));
     drill.world.runForMs(30_000);
-    // The letters are held from here on, and so before the link is back.
-    drill.slowScan =
-        new Drill.SlowRead(ActorId.of(MerchantType.INSTANCE.id(), "ana"), new ArrayList<>());
-    List<Runnable> scans = drill.slowScan.held();
-    var holding = drill.beginBackup(new BackupFolder(parent.resolve("holding")), "west");
-    assertThat(drill.world.runUntil(() -> !scans.isEmpty(), 60_000)).isTrue();
-    drill.slowScan = null;
+    BackupFolder earlier = dated(2000, drill.backUpAtOnce(parent.resolve("earlier")));
     drill.cluster.links().remove(cut);
-    BackupFolder earlier = dated(2000, drill.backUp(parent.resolve("earlier")));
-    scans.forEach(Runnable::run);
-    drill.await(holding);
     drill.world.runForMs(20_000);
     market.confirm(MerchantRef.Requests.dealAlone(Merchant.NOTARY, 0));
     BackupFolder later = dated(1000, drill.backUp(parent.resolve("later")));
 
     Merchants next = Merchants.open(new Drill(2, "tern-2", 3, "west"));
-    next.drill().restore("west", earlierFirst ? earlier : later, earlierFirst ? later : earlier);
+    assertThatThrownBy(() -> next.drill().restore("west", earlier, later))
+        .hasMessageContaining("is dated before it");
+    next.drill().acceptsLoss = true;
+    next.drill().restore("west", earlier, later);
     next.drill().world.runForMs(10_000);
 
     assertThat(next.holdings(Merchant.NOTARY).attested()).containsExactly(1L, 1L);
@@ -67,6 +61,7 @@ final class BackupOrderTest {
     market.confirm(deal(2, 100, "cy", "bo"));
     market.lose("south");
 
+    drill.acceptsLoss = true;
     drill.restore("west", earlier, later);
 
     assertThat(drill.call("west", tooDear).getFirst()).isInstanceOf(Answer.Rejected.class);
@@ -87,29 +82,9 @@ final class BackupOrderTest {
     drill.restore("west", used);
 
     market.lose("north");
-    drill.restore("west", whole, used);
+    drill.restore("west", wasTheLater ? used : whole, wasTheLater ? whole : used);
 
     assertThat(market.deals("ana")).containsExactly(1L);
-  }
-
-  @Test
-  void theProgressOfAShardNeverFallsWhileAnActorMovesAwayAndBack() {
-    market.create("ana");
-    int shard = ActorId.of(MerchantType.INSTANCE.id(), "ana").shard();
-    Request move = MerchantRef.Requests.holdings("ana").withMoveHere();
-    List<StoreProgress> readings = new ArrayList<>();
-
-    for (String region : List.of("east", "west")) {
-      drill.client(region).caller().call(move, _ -> {});
-      for (int step = 0; step < 150; step++) {
-        drill.world.runForMs(20);
-        var rows = drill.region("west").store().asStopped().entries(shard);
-        readings.add(ShardBackup.ofStored(rows).progress());
-      }
-    }
-
-    assertThat(readings).isSorted();
-    assertThat(readings.getLast().generations()).isEqualTo(3);
   }
 
   /** The backup as it would be had its machine's clock been so far ahead. */

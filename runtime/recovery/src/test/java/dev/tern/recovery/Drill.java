@@ -1,5 +1,11 @@
 package dev.tern.recovery;
 
+import dev.tern.core.data.StateReader;
+import dev.tern.core.data.Erasure;
+import dev.tern.api.spi.ActorType;
+import dev.tern.core.data.ErasureStep;
+import java.time.Instant;
+import dev.tern.core.Limits;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -229,6 +235,60 @@ final class Drill {
     return backup;
   }
 
+  /** A whole backup of all stores at one instant, which is a cut too. */
+  BackupFolder backUpAtOnce(Path folder) {
+    Topology topology = cluster.directory().topology();
+    List<Topology.Region> living =
+        topology.regions().stream().filter(it -> !it.standing().gone()).toList();
+    BackupFolder backup = new BackupFolder(folder);
+    BackupWriter writer = BackupWriter.create(backup);
+    for (int number = 0; number < Limits.SHARDS; number++) {
+      int shard = number;
+      writer.write(shard, living.stream().map(it -> region(it.name()).store().stored(shard)).toList());
+    }
+    List<Integer> ids = living.stream().map(Topology.Region::id).toList();
+    writer.finishCut(name, Instant.ofEpochMilli(envoy.loop().wallMs()), topology, ids, List.of(), List.of());
+    return backup;
+  }
+
+  /** The list of erased actors in the folder that holds a backup. */
+  ErasureList listBeside(BackupFolder backup) {
+    return ErasureList.beside(backup, cluster.directory().topology().family());
+  }
+
+  /** Has its restores read those lists, as the command does. */
+  Drill heedingLists() {
+    choices = it -> it.heeding(ErasureList::beside, true);
+    return this;
+  }
+
+  /** Repeats the steps of an erasure until no row is left. */
+  Erasure erase(ActorType<?> type, String key) {
+    for (int minutes = 0; ; minutes++) {
+      ErasureStep step = await(ErasureStep.take(reader(), type, key));
+      if (step.left().isEmpty()) {
+        return step.erasure();
+      }
+      assertThat(minutes).as("%s", step.left()).isLessThan(60);
+      world.runForMs(60_000);
+    }
+  }
+
+  /** An operator's way to the stored actors, through the first region. */
+  StateReader reader() {
+    SimNode node = region(regionNames().getFirst()).nodes().getFirst();
+    return new StateReader(node::call);
+  }
+
+  /** Has a new cluster's regions take new ids, with no restore begun. */
+  Drill joined() {
+    cluster.joinWaitingRegions();
+    world.runForMs(2000);
+    assertThat(cluster.awaitReady(20_000)).isTrue();
+    world.runForMs(3000);
+    return this;
+  }
+
   void declareLost(String region) {
     declareLost(region, this::powerOff);
   }
@@ -257,9 +317,21 @@ final class Drill {
     givenUp.addAll(List.of(regionNames));
   }
 
-  /** With no backup, this gives up whichever regions are lost. */
+  /** The oldest comes first. With no backup, this gives up whichever regions are lost. */
   CompletableFuture<Restore.Tally> beginRestore(String heir, BackupFolder... backups) {
-    List<Restore.Source> sources = Stream.of(backups).map(Restore.Source::verified).toList();
+    return beginRestore(heir, Restore.inOrder(List.of(), verified(backups)));
+  }
+
+  /** With no word on which is the newer. */
+  Restore.Tally restoreUnordered(String heir, BackupFolder... backups) {
+    return await(beginRestore(heir, verified(backups)));
+  }
+
+  private static List<Restore.Source> verified(BackupFolder... backups) {
+    return Stream.of(backups).map(Restore.Source::verified).toList();
+  }
+
+  private CompletableFuture<Restore.Tally> beginRestore(String heir, List<Restore.Source> sources) {
     Set<String> all =
         cluster.directory().topology().regions().stream()
             .map(Topology.Region::name)

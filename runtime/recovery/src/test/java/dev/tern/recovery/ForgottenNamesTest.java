@@ -84,7 +84,7 @@ final class ForgottenNamesTest {
 
   @Test
   void aRestoreIntoANewClusterOutlastsARegionThatNeverAnswered() {
-    Drill next = new Drill(2, "tern-2", 3, "east", "west", "south");
+    Drill next = new Drill(2, "tern-2", 3, "east", "west", "south").joined();
     next.region("west").destroy();
     next.cluster.directory().coldStart();
     next.declareLost("west");

@@ -50,26 +50,18 @@ final class GivenUpHistoryTest {
     assertThat(next.confirm("east", SingleProbeRef.Requests.look("ana"))).containsExactly(1L, 5L);
   }
 
-  @Test
-  void aStoreThatWentBackUnnoticedIsShownUpByItsBackups() {
-    BackupFolder[] both = backUpAroundAnUnnoticedLoss(60_000);
+  /** After ten seconds, nothing in the later backup shows that it is the later. */
+  @ParameterizedTest
+  @ValueSource(longs = {10_000, 60_000})
+  void onlyTheOperatorSaysWhichOfTwoHistoriesGoesOn(long runsOnForMs) {
+    BackupFolder[] both = backUpAroundAnUnnoticedLoss(runsOnForMs);
     Drill next = new Drill(2, "tern-2", 1, "east");
 
-    assertThatThrownBy(() -> next.restore("east", both))
-        .hasMessageContaining("two histories of 'ana'");
-    next.restore("east", both[1]);
+    assertThatThrownBy(() -> next.restoreUnordered("east", both))
+        .hasMessageContaining("the later with --newer");
+    next.restore("east", both);
 
     assertThat(next.confirm("east", SingleProbeRef.Requests.look("ana"))).containsExactly(1L, 5L);
-  }
-
-  @Test
-  @ExpectedToFail("O160")
-  void evenIfItHasNotYetRunForAsLongAgain() {
-    BackupFolder[] both = backUpAroundAnUnnoticedLoss(10_000);
-    Drill next = new Drill(2, "tern-2", 1, "east");
-
-    assertThatThrownBy(() -> next.restore("east", both))
-        .hasMessageContaining("two histories of 'ana'");
   }
 
   private BackupFolder[] backUpAroundAnUnnoticedLoss(long runsOnForMs) {

@@ -1,5 +1,15 @@
 package dev.tern.recovery;
 
+import dev.tern.testkit.trades.Merchant;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.nio.file.Files;
+import org.junit.jupiter.params.provider.ValueSource;
+import dev.tern.api.spi.Output;
+import dev.tern.api.spi.Answer;
+import dev.tern.core.shard.StoreKeys;
+import java.nio.file.StandardOpenOption;
+import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.spi.ActorType;
@@ -27,246 +37,211 @@ final class RestoredErasuresTest {
   private static final ActorType<?> SINGLE = SingleProbeType.INSTANCE;
   private static final ActorType<?> MULTI = MultiProbeType.INSTANCE;
 
-  private final Drill drill = new Drill(1, "tern", 0, "west", "east", "south");
+  /** A new cluster with all of them starts on a whole backup. With fewer, it goes actor by actor. */
+  private static final String ALL = "west east south";
+
+  private final Drill drill = new Drill(1, "tern", 0, ALL.split(" "));
   private final Path root;
   private final BackupFolder before;
   private final ActorRow anaBefore;
-  private final List<Erasure> erasures;
 
   RestoredErasuresTest(@TempDir Path root) {
     this.root = root;
     populate(drill);
     anaBefore = row(drill, SINGLE, "ana");
-    before = drill.backUp(root.resolve("before"));
-    erasures = List.of(erase(drill, SINGLE), erase(drill, MULTI));
+    before = backUp(drill, "before");
   }
 
   @Test
   void theSurvivorsKeepThemOutOfTheRestoreOfTheirRegion() {
-    drill.region("east").destroy();
-    drill.declareLost("east");
-    drill.restore("west", before);
+    eraseAna(drill);
+    loseEast(drill).restore("west", before);
 
     assertOnlyBoIsIn(drill);
   }
 
   @Test
-  void oneThatASurvivorKnowsStaysDeletedThoughNoBackupHasIt() {
+  void soTheyDoThoughNoBackupHasThemAndOfOneTheyKnowOnlyTheErasure() {
+    eraseAna(drill);
     drill.call("west", MultiProbeRef.Requests.look("ana"));
     drill.world.runForMs(5000);
-    drill.region("east").destroy();
-    drill.declareLost("east");
-    drill.restore("west");
+    loseEast(drill).restore("west");
 
-    assertThat(row(drill, MULTI, "ana").presence()).isEqualTo(ActorRow.Presence.DELETED);
+    assertErased(drill, SINGLE, "ana");
+    assertErased(drill, MULTI, "ana");
   }
 
   @Test
-  @ExpectedToFail("R2101")
-  void soDoesOneOfWhichTheyKnowOnlyTheErasure() {
-    drill.region("east").destroy();
-    drill.declareLost("east");
-    drill.restore("west");
+  void oneThatWasErasedInASurvivorGetsNoSecondHome() {
+    drill.confirm("south", SingleProbeRef.Requests.append("cy", 1, 0));
+    drill.erase(SINGLE, "cy");
+    loseEast(drill).restore("west", before);
 
-    assertThat(row(drill, SINGLE, "ana").presence()).isEqualTo(ActorRow.Presence.DELETED);
+    ActorId cy = ActorId.of(SINGLE.id(), "cy");
+    assertThat(drill.region("west").store().peek(cy.shard(), StoreKeys.image(StoreKeys.Role.HOME, cy)))
+        .isEmpty();
+    assertErased(drill, SINGLE, "cy");
   }
 
-  @Test
-  void aLaterBackupKeepsThemOutOfANewCluster() {
-    BackupFolder later = drill.backUp(root.resolve("later"));
-    Drill next = new Drill(2, "tern-2", 3, "west");
-    next.choices = it -> it.heedingErasuresIn(List.of(later));
-    next.restore("west", before);
+  @ParameterizedTest
+  @ValueSource(strings = {"west", ALL})
+  void theListKeepsThemOutOfANewClusterWithOneThatNoBackupHas(String regions) {
+    drill.confirm("east", SingleProbeRef.Requests.append("cy", 1, 0));
+    drill.listBeside(before).add(List.of(drill.erase(SINGLE, "cy")));
+    eraseAna(drill);
+    backUp(drill, "later");
+
+    Drill next = successor(2, regions, before);
 
     assertOnlyBoIsIn(next);
+    assertErased(next, SINGLE, "cy");
+    assertThat(BackupReader.open(backUp(next, "next")).holds(anaBefore.actor())).isFalse();
   }
 
   @Test
-  void soDoesOneOfARegionThatCameAfterAllWhichKnew() {
-    restoreBesideAnHeirsBackup(true);
+  void aRegionThatCameAfterAllWhichKnewCanWriteTheListAnew() {
+    eraseAna(drill);
+    drill.rejoin("north");
+    drill.region("east").nodes().getFirst().requestLeave("north");
+    assertThat(drill.world.runUntil(() -> drill.region("east").is(Topology.Standing.LEFT), 120_000))
+        .isTrue();
+    drill.listBeside(before).addFrom(drill.backUp(root.resolve("later"), "north"));
+
+    assertOnlyBoIsIn(successor(2, "west", before));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"west", ALL})
+  void soCanAClusterThatCameAfterThem(String regions) throws IOException {
+    eraseAna(drill);
+    Drill heir = successor(2, regions, backUp(drill, "last"));
+    Files.delete(drill.listBeside(before).path());
+    backUp(heir, "later");
+
+    assertOnlyBoIsIn(successor(3, "west", before));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"west", ALL})
+  void anErasureInAClusterThatWasRestoredHoldsForTheNext(String regions) {
+    Drill second = successor(2, regions, before);
+    second.listBeside(before).add(eraseAna(second));
+
+    assertOnlyBoIsIn(successor(3, regions, before));
   }
 
   @Test
-  @ExpectedToFail("O3007")
-  void orOfAClusterThatCameAfterThem() {
-    restoreBesideAnHeirsBackup(false);
-  }
-
-  private void restoreBesideAnHeirsBackup(boolean byLeaves) {
-    Drill heir = drill;
-    if (byLeaves) {
-      drill.rejoin("north");
-      drill.region("east").nodes().getFirst().requestLeave("north");
-      assertThat(
-              drill.world.runUntil(() -> drill.region("east").is(Topology.Standing.LEFT), 120_000))
-          .isTrue();
-    } else {
-      heir = new Drill(2, "tern-2", 3, "north");
-      heir.restore("north", drill.backUp(root.resolve("last")));
-    }
-    BackupFolder later = heir.backUp(root.resolve("later"), "north");
-    Drill next = new Drill(3, "tern-3", 3, "west");
-    next.choices = it -> it.heedingErasuresIn(List.of(later));
-
-    next.restore("west", before);
-
-    assertOnlyBoIsIn(next);
-  }
-
-  @Test
-  void soDoesANoteInTheBackupItself() {
-    erasures.forEach(before::note);
-    Drill next = new Drill(2, "tern-2", 3, "west");
-    next.restore("west", before);
-
-    assertOnlyBoIsIn(next);
-  }
-
-  @Test
-  void soDoesTheClusterThatWasRestoredFromIt() {
-    restoreAfterASuccessorsErasure(false);
-  }
-
-  @Test
-  @ExpectedToFail("O3001")
-  void evenByItsNoteAlone() {
-    restoreAfterASuccessorsErasure(true);
-  }
-
-  @Test
-  void theNoteOfAClusterThatWasRestoredFromAnotherDeletesNothing() {
+  void aNamesakeInAnotherFamilyIsRestored() {
+    drill.listBeside(before).add(eraseAna(drill));
     Drill other = new Drill(3, "other", 0, "west", "east");
     populate(other);
-    BackupFolder ofOther = other.backUp(root.resolve("other"));
-    Drill second = new Drill(2, "tern-2", 3, "west");
-    second.restore("west", before);
-    ofOther.note(erase(second, SINGLE));
-    Drill next = new Drill(4, "other-2", 2, "west");
 
-    next.restore("west", ofOther);
+    Drill next = successor(2, "west east", backUp(other, "other"));
 
     assertThat(row(next, SINGLE, "ana").exists()).isTrue();
   }
 
-  private void restoreAfterASuccessorsErasure(boolean byNote) {
-    Drill second = new Drill(2, "tern-2", 3, "west");
-    second.restore("west", before);
-    List<Erasure> since = List.of(erase(second, SINGLE), erase(second, MULTI));
-    Drill third = new Drill(3, "tern-3", 3, "west");
-    if (byNote) {
-      since.forEach(before::note);
-    } else {
-      BackupFolder later = second.backUp(root.resolve("later"));
-      third.choices = it -> it.heedingErasuresIn(List.of(later));
-    }
+  @Test
+  void aNewClusterIsRefusedUnlessItCanReadTheList() throws IOException {
+    Path list = drill.listBeside(before).path();
+    Drill next = new Drill(2, "tern-2", 3, "west").heedingLists();
 
-    third.restore("west", before);
+    Files.write(list, new byte[1], StandardOpenOption.APPEND);
+    assertThatThrownBy(() -> next.restore("west", before)).hasMessageContaining("is damaged");
+    Files.delete(list);
+    assertThatThrownBy(() -> next.restore("west", before))
+        .hasMessageContaining("--without-erasures");
+    next.choices = it -> it.heeding(ErasureList::beside, false);
 
-    assertOnlyBoIsIn(third);
+    assertThat(next.restore("west", before).restored()).isEqualTo(3);
   }
 
   @Test
-  void oneThatWasPutBackSinceIsRestored() {
+  void nobodyCanPutOneBack() {
+    eraseAna(drill);
     ActorRow deleted = row(drill, SINGLE, "ana");
-    drill.await(
-        readerOf(drill)
-            .call(new StateRestore(SINGLE).request(deleted, anaBefore, deleted.version())));
-    BackupFolder later = drill.backUp(root.resolve("later"));
-    drill.region("east").destroy();
-    drill.declareLost("east");
-    drill.restore("west", before, later);
+    Request undelete = new StateRestore(SINGLE).request(deleted, anaBefore, deleted.version());
 
-    assertThat(row(drill, SINGLE, "ana").state()).isEqualTo(anaBefore.state());
+    assertThatThrownBy(() -> drill.await(drill.reader().call(undelete)))
+        .hasMessageContaining("that is final");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"west", ALL})
+  void oneThatAnEarlierReleasePutBackIsRestored(String regions) {
+    ActorId ana = anaBefore.actor();
+    Output record = new Output();
+    ana.write(record);
+    // The family, the era, the count of regions and the version, as in disk format 7.
+    record.writeLong(drill.cluster.directory().topology().family());
+    record.writeVarLong(0).writeVarLong(3).writeVarLong(anaBefore.version() - 1);
+    drill.region("east").store().poke(ana.shard(), StoreKeys.erasure(ana), record.toBytes());
+
+    Drill next = successor(2, regions, backUp(drill, "later"));
+
+    assertThat(row(next, SINGLE, "ana").state()).isEqualTo(anaBefore.state());
   }
 
   @Test
-  void soIsANamesakeInAnotherCluster() {
-    Drill other = new Drill(3, "other", 0, "west", "east");
-    populate(other);
-    BackupFolder ofOther = other.backUp(root.resolve("other"));
-    erasures.forEach(ofOther::note);
-    Drill next = new Drill(2, "other-2", 2, "west");
-    next.restore("west", ofOther);
+  void aBackupHoldsAnActorUntilItIsErased() {
+    eraseAna(drill);
+    BackupReader later = BackupReader.open(backUp(drill, "later"));
 
-    assertThat(row(next, SINGLE, "ana").exists()).isTrue();
-  }
-
-  @Test
-  void andOneThatASiblingClusterCreatesAfterItsRestore() {
-    BackupFolder empty = new Drill(1, "first", 0, "west").backUp(root.resolve("empty"));
-    Drill second = new Drill(2, "second", 1, "west", "east", "south");
-    second.restore("west", empty);
-    populate(second);
-    second.confirm("east", SingleProbeRef.Requests.append("ana", 2, 0));
-    erase(second, SINGLE);
-    BackupFolder ofSecond = second.backUp(root.resolve("second"));
-    Drill third = new Drill(3, "third", 1, "west", "east", "south");
-    third.choices = it -> it.heedingErasuresIn(List.of(ofSecond));
-    third.restore("west", empty);
-    third.choices = it -> it;
-    populate(third);
-    BackupFolder ofThird = third.backUp(root.resolve("third"));
-    third.region("east").destroy();
-    third.declareLost("east");
-
-    third.restore("west", ofThird);
-
-    assertThat(third.confirm("west", SingleProbeRef.Requests.look("ana"))).containsExactly(1L);
-  }
-
-  @Test
-  void aBackupOfADeletedActorHoldsItUntilItsErasureHasEnded() {
-    drill.await(
-        readerOf(drill)
-            .call(Request.of(new StateQuery(SINGLE, StateQuery.ERASE), "bo", new byte[0])));
-    BackupReader later = BackupReader.open(drill.backUp(root.resolve("later")));
-
+    assertThat(BackupReader.open(before).holds(anaBefore.actor())).isTrue();
     assertThat(later.holds(ActorId.of(SINGLE.id(), "bo"))).isTrue();
     assertThat(later.holds(anaBefore.actor())).isFalse();
-  }
-
-  @Test
-  void theRecordOfAnErasureIsNotAmongWhatIsLeft() {
-    assertThat(drill.await(ErasureStep.take(readerOf(drill), SINGLE, "ana")).left()).isEmpty();
-  }
-
-  @Test
-  @ExpectedToFail("WD11")
-  void soDoesAnEarlierCopyOfTheBackupAlone() {
-    Drill next = new Drill(2, "tern-2", 3, "west");
-    next.restore("west", before);
-
-    assertOnlyBoIsIn(next);
+    assertThat(later.holds(ActorId.of(MULTI.id(), "ana"))).isFalse();
+    assertThat(drill.await(ErasureStep.take(drill.reader(), SINGLE, "ana")).left()).isEmpty();
   }
 
   private static void populate(Drill in) {
     in.confirm("east", SingleProbeRef.Requests.append("ana", 1, 0));
     in.confirm("east", MultiProbeRef.Requests.append("ana", 1, 0));
     in.confirm("east", SingleProbeRef.Requests.append("bo", 1, 0));
+    in.world.runForMs(1000);
   }
 
-  private static Erasure erase(Drill drill, ActorType<?> type) {
-    for (int minutes = 0; ; minutes++) {
-      ErasureStep step = drill.await(ErasureStep.take(readerOf(drill), type, "ana"));
-      if (step.left().isEmpty()) {
-        return step.erasure();
-      }
-      assertThat(minutes).as("%s", step.left()).isLessThan(60);
-      drill.world.runForMs(60_000);
-    }
+  /** As the command does, with the list. */
+  private BackupFolder backUp(Drill of, String name) {
+    BackupFolder backup = of.backUpAtOnce(root.resolve(name));
+    of.listBeside(backup).addFrom(backup);
+    return backup;
+  }
+
+  private static Drill successor(int number, String regions, BackupFolder backup) {
+    Drill next = new Drill(number, "tern-" + number, 3, regions.split(" ")).heedingLists();
+    next.restore("west", backup);
+    return next;
+  }
+
+  private static Drill loseEast(Drill in) {
+    in.region("east").destroy();
+    in.declareLost("east");
+    return in;
+  }
+
+  private static List<Erasure> eraseAna(Drill in) {
+    return List.of(in.erase(SINGLE, "ana"), in.erase(MULTI, "ana"));
   }
 
   private static void assertOnlyBoIsIn(Drill in) {
-    assertThat(row(in, SINGLE, "ana").presence()).isEqualTo(ActorRow.Presence.DELETED);
-    assertThat(row(in, MULTI, "ana").presence()).isEqualTo(ActorRow.Presence.DELETED);
+    assertErased(in, SINGLE, "ana");
+    assertErased(in, MULTI, "ana");
     assertThat(row(in, SINGLE, "bo").exists()).isTrue();
   }
 
-  private static ActorRow row(Drill in, ActorType<?> type, String key) {
-    return in.await(readerOf(in).get(type, key, true));
+  private static void assertErased(Drill in, ActorType<?> type, String key) {
+    assertThat(row(in, type, key).presence()).isEqualTo(ActorRow.Presence.DELETED);
+    Request update =
+        type.equals(SINGLE)
+            ? SingleProbeRef.Requests.append(key, 9, 0)
+            : MultiProbeRef.Requests.append(key, 9, 0);
+    List<Answer> answers = in.call(in.regionNames().getLast(), update);
+    in.world.runForMs(3000);
+    assertThat(answers.getLast()).isInstanceOf(Answer.Rejected.class);
   }
 
-  private static StateReader readerOf(Drill in) {
-    return new StateReader((call, then) -> in.region("west").nodes().getFirst().call(call, then));
+  private static ActorRow row(Drill in, ActorType<?> type, String key) {
+    return in.await(in.reader().get(type, key, true));
   }
 }

@@ -1,5 +1,7 @@
 package dev.tern.recovery;
 
+import dev.tern.testkit.trades.Merchant;
+import dev.tern.testkit.probe.MultiProbeRef;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -28,21 +30,23 @@ final class SiblingClustersTest {
   void anErasureInARehearsalDeletesNoPlayerWhoHasPlayedOn() {
     game.confirm("west", SingleProbeRef.Requests.append("ana", 1, 0));
     BackupFolder monday = game.backUp(root.resolve("monday"));
+    game.listBeside(monday).addFrom(monday);
     Drill rehearsal = new Drill(2, "rehearsal", 1, "west");
+    rehearsal.choices = Restore::asRehearsal;
     rehearsal.restore("west", monday);
-    BackupFolder harmless = rehearsal.backUp(root.resolve("harmless"));
-    erase(rehearsal);
+    rehearsal.listBeside(monday).add(List.of(rehearsal.erase(SingleProbeType.INSTANCE, "ana")));
     BackupFolder erased = rehearsal.backUp(root.resolve("erased"));
+    rehearsal.listBeside(erased).addFrom(erased);
     game.confirm("west", SingleProbeRef.Requests.append("ana", 2, 0));
     BackupFolder tuesday = game.backUp(root.resolve("tuesday"));
-    Drill next = new Drill(3, "tern-2", 1, "west");
 
-    next.choices = it -> it.heedingErasuresIn(List.of(harmless, erased));
-    assertThatThrownBy(() -> next.restore("west", monday, tuesday))
-        .hasMessageContaining("If that was a rehearsal");
-    next.choices = it -> it.heedingErasuresIn(List.of(harmless));
+    Drill ofTheSameBackup = new Drill(4, "tern-4", 1, "west").heedingLists();
+    ofTheSameBackup.restore("west", monday);
+    Drill next = new Drill(3, "tern-2", 1, "west").heedingLists();
     next.restore("west", monday, tuesday);
 
+    assertThat(ofTheSameBackup.confirm("west", SingleProbeRef.Requests.look("ana")))
+        .containsExactly(1L);
     assertThat(next.confirm("west", SingleProbeRef.Requests.look("ana"))).containsExactly(1L, 2L);
   }
 
@@ -76,16 +80,6 @@ final class SiblingClustersTest {
     in.world.runForMs(2000);
     ActorRow row = in.await(readerOf(in).get(MerchantType.INSTANCE, "ana", true));
     return new KeptState(row, Lineage.of(in.cluster.directory().topology()).cluster());
-  }
-
-  private static void erase(Drill in) {
-    ActorType<?> type = SingleProbeType.INSTANCE;
-    for (int minutes = 0;
-        !in.await(ErasureStep.take(readerOf(in), type, "ana")).left().isEmpty();
-        minutes++) {
-      assertThat(minutes).isLessThan(60);
-      in.world.runForMs(60_000);
-    }
   }
 
   private static StateReader readerOf(Drill in) {

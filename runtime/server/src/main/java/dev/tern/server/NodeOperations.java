@@ -134,7 +134,10 @@ final class NodeOperations implements OperatorApi {
     return first.endpoint().submit(first.probe()::answers).thenCompose(answers -> answers);
   }
 
-  private static List<String> routingGaps(Routes routes) {
+  private List<String> routingGaps(Routes routes) {
+    if (routes.topology().isWaiting(config.region())) {
+      return List.of();
+    }
     if (routes.region() == 0) {
       return List.of("the region is not in the topology yet");
     }

@@ -1,5 +1,8 @@
 package dev.tern.cli;
 
+import java.util.Optional;
+import dev.tern.recovery.ErasureList;
+import dev.tern.cli.recovery.ErasuresOption;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tern.api.spi.Input;
 import dev.tern.core.ActorId;
@@ -51,8 +54,10 @@ final class EraseCommand implements Callable<Integer> {
       names = "--backups",
       paramLabel = "FOLDER",
       description =
-          "Name those in this folder that still hold an actor, and have their restores leave it out.")
+          "The folder of backups. Add the actors to its list, which every restore reads, and name those that still hold one.")
   @Nullable Path backups;
+
+  @Mixin ErasuresOption erasures;
 
   @Option(
       names = "--wait",
@@ -65,7 +70,7 @@ final class EraseCommand implements Callable<Integer> {
 
   @Spec CommandSpec command;
 
-  private final Map<String, Erasure> erased = new HashMap<>();
+  private final Set<Erasure> listed = new HashSet<>();
 
   @Override
   public Integer call() throws InterruptedException {
@@ -83,6 +88,9 @@ final class EraseCommand implements Callable<Integer> {
       }
       boolean done = erase(requests);
       backupFolders("Repeat the command.").forEach(folder -> search(folder, actors));
+      if (listFolder().isEmpty()) {
+        say("The next backup adds them to the list of erased actors. Until then a new cluster would have them again, unless you repeat this with --backups.");
+      }
       if (backups == null) {
         say("Backups from before now may still hold the data. --backups names them.");
       }
@@ -97,18 +105,20 @@ final class EraseCommand implements Callable<Integer> {
     Set<String> said = new HashSet<>();
     while (true) {
       List<String> left = new ArrayList<>();
+      List<Erasure> made = new ArrayList<>();
       for (String target : List.copyOf(cursors.keySet())) {
         String path = StateRequests.pathOfActor(target, command).replaceFirst("actors", "erasures");
         JsonNode step =
             StateRequests.json(requests.ask(path + "&cursor=" + cursors.get(target), new byte[0]));
         cursors.put(target, step.path("cursor").asText());
         step.path("left").forEach(it -> left.add(target + ": " + it.asText() + "."));
-        erased.put(target, Erasure.read(HexFormat.of().parseHex(step.path("record").asText())));
+        made.add(Erasure.read(HexFormat.of().parseHex(step.path("record").asText())));
         if (step.path("done").asBoolean()) {
           cursors.remove(target);
           say(target + " is erased from every node.");
         }
       }
+      list(made);
       if (cursors.isEmpty()) {
         return true;
       }
@@ -120,6 +130,17 @@ final class EraseCommand implements Callable<Integer> {
       left.stream().filter(said::add).forEach(this::say);
       Thread.sleep(BETWEEN_STEPS);
     }
+  }
+
+  /** They are listed as soon as they are deleted, since the rest may take a week. */
+  private void list(List<Erasure> made) {
+    if (listed.addAll(made)) {
+      listFolder().ifPresent(it -> new ErasureList(it, made.getFirst().family()).add(made));
+    }
+  }
+
+  private Optional<Path> listFolder() {
+    return erasures.folder().or(() -> Optional.ofNullable(backups).map(ErasureList::folderFor));
   }
 
   private List<Path> backupFolders(String ifUnreadable) {
@@ -137,20 +158,9 @@ final class EraseCommand implements Callable<Integer> {
       BackupReader backup = new BackupReader(folder, folder.describe());
       actors.entrySet().stream()
           .filter(it -> backup.holds(it.getValue()))
-          .forEach(it -> found(folder, it.getKey()));
+          .forEach(it -> say(path + " still holds " + it.getKey() + "."));
     } catch (RecoveryFailed e) {
       say(path + " may hold the data, and cannot be read as a backup.");
-    }
-  }
-
-  private void found(BackupFolder folder, String target) {
-    say(folder.path() + " still holds " + target + ".");
-    try {
-      if (erased.get(target) instanceof Erasure erasure) {
-        folder.note(erasure);
-      }
-    } catch (RecoveryFailed e) {
-      say("A restore from that backup alone would bring it back. " + e.getMessage());
     }
   }
 

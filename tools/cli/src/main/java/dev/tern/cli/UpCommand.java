@@ -1,5 +1,10 @@
 package dev.tern.cli;
 
+import dev.tern.local.RegionSpec;
+import dev.tern.local.Geography;
+import java.util.stream.Stream;
+import java.util.stream.IntStream;
+import dev.tern.cli.recovery.RestoreOptions;
 import dev.tern.cli.project.Project;
 import dev.tern.cli.project.WatchedProject;
 import dev.tern.cli.recovery.RestoreCommand;
@@ -115,6 +120,8 @@ final class UpCommand extends ClusterCommand implements Runnable {
       description = "Found the cluster from a backup, under a new name. May be repeated.")
   List<Path> backups = new ArrayList<>();
 
+  @Mixin RestoreOptions restoring;
+
   @Option(
       names = "--watch",
       description =
@@ -174,7 +181,7 @@ final class UpCommand extends ClusterCommand implements Runnable {
     if (!apps.isEmpty() && apps.stream().allMatch(Files::exists)) {
       AppScanner.requireComplete(apps);
     }
-    List<Restore.Source> sources = RestoreCommand.verified(backups);
+    List<Restore.Source> sources = restoring.verified(backups);
     LocalCluster cluster =
         LocalCluster.exists(dir) ? reopen() : LocalCluster.create(dir, spec(sources));
     say("Starting the cluster in " + cluster.dir() + " ...");
@@ -188,7 +195,7 @@ final class UpCommand extends ClusterCommand implements Runnable {
       throw e;
     }
     if (!sources.isEmpty()) {
-      RestoreCommand.restore(cluster, sources, command.commandLine().getOut());
+      RestoreCommand.restore(cluster, sources, restoring, command.commandLine().getOut());
       say("Java clients must name this cluster: " + cluster.spec().settings().get("cluster"));
     }
     StatusCommand.describe(cluster).forEach(this::say);
@@ -242,10 +249,27 @@ final class UpCommand extends ClusterCommand implements Runnable {
     return free / perLoop;
   }
 
+  /** A whole backup's regions come first, and are all there unless --regions says otherwise. */
+  private List<String> regionNames(List<Restore.Source> sources) {
+    List<String> usual = IntStream.range(0, regions).mapToObj(Geography::name).toList();
+    List<String> backedUp =
+        sources.isEmpty() || !sources.getLast().manifest().isWholeCut()
+            ? List.of()
+            : sources.getLast().manifest().regionNames();
+    boolean counted = command.commandLine().getParseResult().hasMatchedOption("--regions");
+    return Stream.of(usual.stream().filter(backedUp::contains), backedUp.stream(), usual.stream())
+        .flatMap(it -> it)
+        .distinct()
+        .limit(counted ? regions : Math.max(regions, backedUp.size()))
+        .toList();
+  }
+
   private ClusterSpec spec(List<Restore.Source> sources) {
     if (regions < 1 || nodes < 1) {
       throw new LocalClusterException("--regions and --nodes must be 1 or more.");
     }
+    List<String> names = regionNames(sources);
+    regions = names.size();
     MachineResources machine = MachineResources.here();
     int heap = heapMib != null ? heapMib : machine.heapMibForEachOf(regions * nodes);
     Map<String, Object> settings = new HashMap<>();
@@ -267,8 +291,11 @@ final class UpCommand extends ClusterCommand implements Runnable {
       settings.put("store.postgres_url", postgresUrl);
       loopsEach = Math.min(loopsEach, mostLoopsOn(postgresUrl));
     }
-    return ClusterSpec.builder()
-        .regions(regions, nodes, loopsEach, heap)
+    ClusterSpec.Builder builder = ClusterSpec.builder();
+    for (String name : names) {
+      builder.region(new RegionSpec(name, nodes, loopsEach, heap, false));
+    }
+    return builder
         .basePort(basePort)
         .apps(apps.isEmpty() ? List.of(ClusterSpec.appOf(Player.class)) : apps)
         .settings(security.addTo(settings, apps.isEmpty()))

@@ -36,7 +36,7 @@ final class EraseCommandTest {
         it -> {
           Files.createDirectory(backups.resolve("meanwhile"));
           String record =
-              HexFormat.of().formatHex(new Erasure(ANA, new Lineage(1, 0, 1), 2).toBytes());
+              HexFormat.of().formatHex(new Erasure(ANA, 1, 2).toBytes());
           answer(it, "{\"done\":true,\"record\":\"%s\"}".formatted(record).getBytes(UTF_8));
         });
     node.start();

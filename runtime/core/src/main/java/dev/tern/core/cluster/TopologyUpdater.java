@@ -42,6 +42,9 @@ final class TopologyUpdater {
   private static final String AWAITS_RESTORE =
       "The region cannot finish leaving until a restore has ended. If that was interrupted, repeat it.";
 
+  private static final String AWAITS_BACKUP =
+      "The cluster was founded with former_regions, and serves once 'tern restore' has given it a backup.";
+
   private final PauseAwareClock clock;
   private final Directory directory;
   private final DirectoryCheckPoll checks;
@@ -120,12 +123,7 @@ final class TopologyUpdater {
           Topology.afterFormer(settings.formerRegions()), result -> answered(result, RETRY_MS));
       return;
     }
-    Region wanted = own == null ? application(topology, token) : amendment(topology, own);
-    // A region that could not serve must not join, or the directory would count on its vote.
-    Topology next =
-        wanted != null && !gate.refused()
-            ? gate.recordedIn(topology.with(wanted))
-            : withRollout(topology, own);
+    Topology next = topology.awaitsBackup() ? withWaiting(topology, token) : next(topology, token);
     // A proposal would teach it nothing then, and the check may await an entry that it has missed.
     if (next == null || checks.latest().doubtsTopology()) {
       directory.topology(result -> answered(result, POLL_MS));
@@ -134,6 +132,31 @@ final class TopologyUpdater {
       directory.propose(
           next, result -> answered(result, result instanceof Result.Ok ? 0 : RETRY_MS));
     }
+  }
+
+  private @Nullable Topology next(Topology topology, long token) {
+    problem = problem.equals(AWAITS_BACKUP) ? "" : problem;
+    Region own = entryOf(topology, token);
+    Region wanted = own == null ? application(topology, token) : amendment(topology, own);
+    // A region that could not serve must not join, or the directory would count on its vote.
+    return wanted != null && !gate.refused()
+        ? gate.recordedIn(topology.with(wanted))
+        : withRollout(topology, own);
+  }
+
+  /** A host keeps its region's id for good, so it takes none until the restore says which. */
+  private @Nullable Topology withWaiting(Topology topology, long token) {
+    Topology joined = topology.withWaitingJoined();
+    if (entryOf(joined, token) != null) {
+      problem = AWAITS_BACKUP;
+      return null;
+    }
+    if (!(application(joined, token) instanceof Region wanted) || gate.refused()) {
+      return null;
+    }
+    List<Region> waiting =
+        Stream.concat(topology.ancestry().waiting().stream(), Stream.of(wanted)).toList();
+    return gate.recordedIn(topology.with(topology.ancestry().withWaiting(waiting)));
   }
 
   /** An old site has its successor's token, and must change nothing in its name. */
@@ -165,7 +188,7 @@ final class TopologyUpdater {
     nextAtMs = clock.nowMs() + pauseMs;
     if (result instanceof Result.Ok<Topology>(Topology topology)) {
       // A directory that has forgotten this region's join does not await it.
-      if (topology.lacks(chart.region())) {
+      if (topology.lacks(chart.region()) || (topology.awaitsBackup() && chart.region() != 0)) {
         answerCheck(chart.region());
       }
       chart.learn(topology);

@@ -15,7 +15,7 @@ import java.util.stream.Collectors;
 /**
  * One attempt to have an actor in no row of any store. Files may hold rows that have been replaced.
  *
- * <p>Once that is so, each region records the erasure.
+ * <p>Each region that it reaches records the erasure.
  */
 public record ErasureStep(Erasure erasure, List<ActorRemains> regions) {
   private static final int CURSOR_KIND = 3;
@@ -32,23 +32,16 @@ public record ErasureStep(Erasure erasure, List<ActorRemains> regions) {
               }
               return reader.call(new StateQuery(type, StateQuery.ERASE).request(key, new byte[0]));
             })
-        .thenCompose(
-            deletion ->
-                FeedStep.lineage(reader, type)
-                    .thenApply(
-                        it -> new Erasure(ActorId.of(type.id(), key), it, deletion.version())))
-        .thenCompose(erasure -> search(reader, type, erasure, new byte[0]))
-        .thenCompose(
-            step ->
-                step.left().isEmpty()
-                    ? search(reader, type, step.erasure, step.erasure.toBytes())
-                    : CompletableFuture.completedFuture(step));
+        .thenApply(deletion -> Erasure.read(Objects.requireNonNull(deletion.result())))
+        .thenCompose(erasure -> search(reader, type, erasure));
   }
 
   private static CompletableFuture<ErasureStep> search(
-      StateReader reader, ActorType<?> type, Erasure erasure, byte[] toRecord) {
+      StateReader reader, ActorType<?> type, Erasure erasure) {
     return reader
-        .call(new StateQuery(type, StateQuery.REMAINS).request(erasure.actor().key(), toRecord))
+        .call(
+            new StateQuery(type, StateQuery.REMAINS)
+                .request(erasure.actor().key(), erasure.toBytes()))
         .thenApply(
             it ->
                 new ErasureStep(erasure, ActorRemains.listIn(Objects.requireNonNull(it.result()))));

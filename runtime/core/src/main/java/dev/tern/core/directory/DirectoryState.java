@@ -135,6 +135,9 @@ public record DirectoryState(Rows rows) {
    */
   private static Topology merged(Topology standing, Topology known) {
     boolean later = known.version() >= standing.version() && known.keepsRegionsOf(standing);
+    if (later && standing.awaitsBackup() && known.ancestry().backup() != 0) {
+      return known;
+    }
     Topology base = later ? known : standing;
     Topology other = later ? standing : known;
     List<Topology.Region> regions = new ArrayList<>(base.regions());

@@ -1,5 +1,6 @@
 package dev.tern.core.directory;
 
+import java.util.stream.Stream;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
@@ -95,6 +96,12 @@ public record Topology(
 
     public Region with(Standby next) {
       return new Region(id, name, standing, heir, seeds, token, restore, next);
+    }
+
+    /** This region in a new cluster, where it runs on the machines of another entry. */
+    public Region takenOverBy(Region machines) {
+      return new Region(
+          id, name, standing, heir, machines.seeds, machines.token, restore, machines.standby);
     }
 
     public Region withSeeds(List<Address> next) {
@@ -285,6 +292,20 @@ public record Topology(
     return ancestry.floor();
   }
 
+  /** The same version, in which the regions that were waiting have joined under new ids. */
+  public Topology withWaitingJoined() {
+    return new Topology(
+        version,
+        Stream.concat(regions.stream(), ancestry.waiting().stream()).toList(),
+        schemas,
+        ancestry.withWaiting(List.of()));
+  }
+
+  /** Whether a region of this name runs, and has no id until a restore gives it one. */
+  public boolean isWaiting(String name) {
+    return ancestry.waiting().stream().anyMatch(it -> it.name().equals(name));
+  }
+
   /** Tells the clusters that go on from one founding from all others. */
   public long family() {
     return ancestry.family() != 0 ? ancestry.family() : founderToken();
@@ -380,9 +401,14 @@ public record Topology(
     return new Topology(version + 1, regions, schemas, next);
   }
 
-  /** Whether the directory may install this. One made before a loss may lack a later region. */
+  /**
+   * Whether the directory may install this. One made before a loss may lack a later region. That of
+   * a whole backup leaps to the versions that its shards know.
+   */
   public boolean follows(Topology standing) {
-    return version == standing.version + 1 && keepsRegionsOf(standing);
+    boolean leaps = standing.awaitsBackup() && standing.ancestry.backup() != 0;
+    return (leaps ? version > standing.version : version == standing.version + 1)
+        && keepsRegionsOf(standing);
   }
 
   public boolean keepsRegionsOf(Topology other) {

@@ -1,5 +1,8 @@
 package dev.tern.core.ownership;
 
+import java.util.function.Consumer;
+import dev.tern.core.data.Erasure;
+import dev.tern.core.shard.StoreKeys;
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
@@ -27,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  * state is the saved one. None of the actor's methods runs in it, and nothing is sent again.
  */
 final class ActorRepairs {
+  private static final String ERASED = "the actor has been erased, and that is final";
+
   private final OwnershipRecord home;
   private final OwnedActor resident;
   private final ClientTable clients;
@@ -50,16 +55,24 @@ final class ActorRepairs {
     waiting = attempt;
     mayRun = false;
     if (attempt.method() instanceof StateRestore) {
+      Consumer<Optional<String>> then = home.pinned(it -> admit(attempt, it));
       long trades = home.tradesMade();
-      TornTradeCheck.run(
-          shard,
-          home.id(),
-          trades,
-          attempt.call().arguments(),
-          home.<Optional<String>>pinned(it -> admit(attempt, it)));
+      unlessErased(
+          then,
+          () -> TornTradeCheck.run(shard, home.id(), trades, attempt.call().arguments(), then));
     } else {
       admit(attempt, Optional.empty());
     }
+  }
+
+  private void unlessErased(Consumer<Optional<String>> object, Runnable otherwise) {
+    if (!LiveState.isDeleted(resident.savedState())) {
+      otherwise.run();
+      return;
+    }
+    Consumer<Optional<byte[]>> judge =
+        record -> record.ifPresentOrElse(_ -> object.accept(Optional.of(ERASED)), otherwise);
+    shard.afterCommit(() -> shard.read(StoreKeys.erasure(home.id()), judge));
   }
 
   private void admit(CallAttempt attempt, Optional<String> objection) {
@@ -110,7 +123,10 @@ final class ActorRepairs {
     clients.dropResults();
     home.saveWholeNext();
     resident.saveAside(LiveState.deletedState());
-    return new Answer.Confirmed(resident.savedVersion(), StoredState.NO_BYTES);
+    long family = shard.host().cluster().topology().family();
+    byte[] record = new Erasure(home.id(), family, resident.savedVersion()).toBytes();
+    shard.put(StoreKeys.erasure(home.id()), record);
+    return new Answer.Confirmed(resident.savedVersion(), record);
   }
 
   private Answer migrate(ActorType<?> type) {

@@ -40,11 +40,14 @@ public record OwnershipHeader(Standing standing, Location location) {
     return out.writeRaw(in.readRaw(in.remaining())).toBytes();
   }
 
-  /** The header of an actor that is being given to a location, and has nothing but a version. */
-  public static byte[] bare(Location to, long version) {
-    Output out = new OwnershipHeader(Standing.MOVING, to).write(new Output()).writeVarLong(version);
+  /** This header whole, for a pointer or for an actor that has nothing but a version. */
+  public byte[] bare(long version) {
+    Output out = write(new Output());
+    if (standing == Standing.POINTER) {
+      return out.toBytes();
+    }
     // No memories, no further parts, no annex and no clients.
-    return out.writeVarLong(0).writeByte(0).writeByte(0).writeVarLong(0).toBytes();
+    return out.writeVarLong(version).writeVarLong(0).writeByte(0).writeByte(0).writeVarLong(0).toBytes();
   }
 
   /** The version of a stored actor, with which the resident's part begins. */

@@ -1,5 +1,7 @@
 package dev.tern.core.recovery;
 
+import java.util.Set;
+import java.util.HashSet;
 import static java.util.Objects.requireNonNull;
 
 import dev.tern.api.Instances;
@@ -39,11 +41,15 @@ final class RestoreParticipant extends ShardReader {
   private final ShardContents contents;
   private final Catalog catalog;
   private final RecoveryRequest.Survey attempt;
+  private final Set<ActorId> erased = new HashSet<>();
 
   RestoreParticipant(ShardContents contents, Catalog catalog, RecoveryRequest.Survey attempt) {
     super(
         contents.shard(),
-        List.of(StoreKeys.images(StoreKeys.Role.HOME), StoreKeys.images(StoreKeys.Role.COPY)));
+        List.of(
+            StoreKeys.erasureMark(),
+            StoreKeys.images(StoreKeys.Role.HOME),
+            StoreKeys.images(StoreKeys.Role.COPY)));
     this.contents = contents;
     this.catalog = catalog;
     this.attempt = attempt;
@@ -72,8 +78,15 @@ final class RestoreParticipant extends ShardReader {
                 .toList();
     scan(
         entries -> {
+          entries.stream()
+              .filter(it -> StoreKeys.isErasure(it.key()))
+              .forEach(it -> erased.add(StoreKeys.actorOf(it.key())));
+          Stream<LocationReport> stored =
+              entries.stream()
+                  .filter(it -> !StoreKeys.ofErasures(it.key()))
+                  .map(RestoreParticipant::sighting);
           List<LocationReport> seen =
-              Stream.concat(awake.stream(), entries.stream().map(RestoreParticipant::sighting))
+              Stream.concat(awake.stream(), stored)
                   .filter(this::matters)
                   .toList();
           answer.accept(new RecoveryResponse.Sightings(id, !scanned(), seen));
@@ -89,11 +102,12 @@ final class RestoreParticipant extends ShardReader {
             Copy.sequencerIn(stored.value()));
   }
 
-  /** An actor in its first generation was never in a lost region, unless that is where it is. */
+  /** An actor in its first generation was never in a lost region, unless that is where it is. One that is erased is reported all the same, or it would be installed elsewhere too. */
   private boolean matters(LocationReport sighting) {
     Location location = sighting.location();
     return sighting.kind() == LocationReport.Kind.COPY
         || location.generation() > 1
+        || erased.contains(sighting.actor())
         || topology().passesLoss(location.region());
   }
 

@@ -1,5 +1,6 @@
 package dev.tern.core.schema;
 
+import dev.tern.api.spi.codec.Names;
 import dev.tern.api.Instances;
 import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.ActorType;
@@ -76,6 +77,10 @@ public final class Schema {
   /** The state of the type with this stored name. */
   public Optional<Shape.Struct> stateOf(String type) {
     return types().stream().filter(it -> it.name.equals(type)).map(StoredType::state).findAny();
+  }
+
+  public boolean hasType(int id) {
+    return types().stream().anyMatch(it -> Names.hash(it.name) == id);
   }
 
   /** By a type's stored name, the old fields that this schema migrates and a later build drops. */

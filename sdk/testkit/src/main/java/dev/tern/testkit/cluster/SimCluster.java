@@ -1,5 +1,6 @@
 package dev.tern.testkit.cluster;
 
+import dev.tern.core.directory.Topology;
 import dev.tern.core.access.AccessRule;
 import dev.tern.core.access.VerifiedToken;
 import dev.tern.core.schema.Catalog;
@@ -97,6 +98,12 @@ public final class SimCluster {
   /** Founds the cluster as one into which another, with so many regions, will be restored. */
   public void succeed(int regions) {
     formerRegions = regions;
+  }
+
+  /** Gives new ids to the regions that await a backup, as they had at once up to disk format 7. */
+  public void joinWaitingRegions() {
+    Topology joined = directory.topology().withWaitingJoined();
+    directory.install(joined.with(joined.ancestry()));
   }
 
   /**

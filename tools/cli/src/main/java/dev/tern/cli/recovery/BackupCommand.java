@@ -1,5 +1,6 @@
 package dev.tern.cli.recovery;
 
+import picocli.CommandLine.Mixin;
 import static java.util.Objects.requireNonNull;
 
 import dev.tern.core.store.StoppedStore;
@@ -111,6 +112,8 @@ public final class BackupCommand implements Callable<Integer> {
     @Nullable String guest;
   }
 
+  @Mixin ErasuresOption erasures;
+
   @ArgGroup(multiplicity = "1")
   Task task;
 
@@ -208,11 +211,22 @@ public final class BackupCommand implements Callable<Integer> {
   private BackupManifest take(Taking taking, PrintWriter out) {
     if (taking.keep instanceof Integer keep) {
       return new BackupSeries(taking.to)
-          .add(Instant.now(), keep, folder -> take(taking, folder, out), out::println);
+          .add(Instant.now(), keep, folder -> takeAndList(taking, folder, out), out::println);
     }
     BackupFolder folder = new BackupFolder(taking.to);
-    return take(
+    return takeAndList(
         taking, taking.since == null ? folder : folder.since(new BackupFolder(taking.since)), out);
+  }
+
+  /** A backup is worth keeping even if its list cannot be written. */
+  private BackupManifest takeAndList(Taking taking, BackupFolder folder, PrintWriter out) {
+    BackupManifest manifest = take(taking, folder, out);
+    try {
+      erasures.listFor(folder, manifest.topology().family()).addFrom(folder);
+    } catch (RecoveryFailed e) {
+      command.commandLine().getErr().println(e.getMessage());
+    }
+    return manifest;
   }
 
   private BackupManifest take(Taking taking, BackupFolder folder, PrintWriter out) {

@@ -1,5 +1,8 @@
 package dev.tern.cli.recovery;
 
+import java.util.HexFormat;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Mixin;
 import dev.tern.local.LocalCluster;
 import dev.tern.recovery.BackupFolder;
 import dev.tern.recovery.BackupManifest;
@@ -38,7 +41,8 @@ public final class RestoreCommand implements Runnable {
     @Option(
         names = "--from",
         paramLabel = "BACKUP",
-        description = "A backup. May be repeated; each actor goes on from its latest state in any.")
+        description =
+            "A backup. May be repeated for backups of other regions, and for those of stopped disks.")
     List<Path> backups = new ArrayList<>();
 
     @Option(
@@ -54,6 +58,8 @@ public final class RestoreCommand implements Runnable {
 
   @ArgGroup(exclusive = false, multiplicity = "1")
   Origin origin;
+
+  @Mixin RestoreOptions options;
 
   @Option(
       names = "--heir",
@@ -85,7 +91,7 @@ public final class RestoreCommand implements Runnable {
     @Option(
         names = "--without-fence",
         description =
-            "Instead, say that you have stopped the old one for good, or that this is a rehearsal.")
+            "Instead, say that you have stopped the old one for good.")
     boolean leave;
   }
 
@@ -95,39 +101,27 @@ public final class RestoreCommand implements Runnable {
 
   @Override
   public void run() {
+    if (old.fence && options.rehearsal) {
+      throw new ParameterException(
+          command.commandLine(), "A rehearsal leaves the old cluster running. Leave one of --rehearsal and --fence-old-cluster out.");
+    }
     restore(
         entrance,
-        verified(origin.backups),
+        options.verified(origin.backups),
         heir,
         origin.givenUp,
-        it -> (acceptsLoss ? it.acceptingLoss() : it).fencingBy(this::fenceOf),
+        it -> options.applyTo(acceptsLoss ? it.acceptingLoss() : it).fencingBy(this::fenceOf),
         command.commandLine().getOut());
   }
 
   private RegionFence fenceOf(String oldCluster) {
     // A local cluster is a copy on one machine, which no player reaches.
-    if (!old.fence && !old.leave && entrance.dir == null) {
+    if (!old.fence && !old.leave && !options.rehearsal && entrance.dir == null) {
       throw new RecoveryFailed(
-          "The old cluster, %s, may still run, and each actor would then live twice. Nothing was changed. Power it off by repeating tern restore with --fence-old-cluster. If you have stopped it for good, or this is a rehearsal, give --without-fence."
+          "The old cluster, %s, may still run, and each actor would then live twice. Nothing was changed. Power it off by repeating tern restore with --fence-old-cluster. If you have stopped it for good, give --without-fence. If it is to go on, give --rehearsal."
               .formatted(oldCluster));
     }
     return old.fence ? entrance.fenceOf(oldCluster) : _ -> CompletableFuture.allOf();
-  }
-
-  /** A later backup knows of the erasures since an earlier one. */
-  private static List<BackupFolder> foldersBeside(List<Restore.Source> sources) {
-    return sources.stream()
-        .map(it -> it.folder().path().toAbsolutePath().resolve("..").normalize().toFile())
-        .distinct()
-        .flatMap(
-            it -> Stream.<File[]>ofNullable(it.listFiles(File::isDirectory)).flatMap(Stream::of))
-        .map(it -> new BackupFolder(it.toPath()))
-        .toList();
-  }
-
-  /** Checks every byte of each backup, before anything is changed. */
-  public static List<Restore.Source> verified(List<Path> backups) {
-    return backups.stream().map(BackupFolder::new).map(Restore.Source::verified).toList();
   }
 
   /** What a new cluster must be founded with, to take the place of the one in these backups. */
@@ -138,14 +132,16 @@ public final class RestoreCommand implements Runnable {
             .max(Comparator.comparingInt(it -> it.topology().regions().size()))
             .orElseThrow();
     int former = latest.topology().regions().size();
-    return Map.of("cluster", "tern-after-" + former, "former_regions", former);
+    // Each restore raises one of the two, so the name is never that of the backup's cluster.
+    String name = "tern-after-" + (former + latest.topology().promotions());
+    return Map.of("cluster", name, "former_regions", former);
   }
 
   /**
    * Restores into a local cluster, whose first region is the heir. A stopped region's disks need no
    * other backup beside them.
    */
-  public static void restore(LocalCluster cluster, List<Restore.Source> sources, PrintWriter out) {
+  public static void restore(LocalCluster cluster, List<Restore.Source> sources, RestoreOptions options, PrintWriter out) {
     ClusterConnection entrance = new ClusterConnection();
     entrance.dir = cluster.dir();
     Set<String> stopped =
@@ -154,7 +150,7 @@ public final class RestoreCommand implements Runnable {
             .flatMap(it -> it.perhapsStale().stream())
             .collect(Collectors.toSet());
     restore(
-        entrance, sources, cluster.regions().getFirst(), stopped, UnaryOperator.identity(), out);
+        entrance, sources, cluster.regions().getFirst(), stopped, options::applyTo, out);
   }
 
   private static void restore(
@@ -168,11 +164,14 @@ public final class RestoreCommand implements Runnable {
         entrance.run(
             (cluster, envoy) -> {
               Restore restore = new Restore(envoy, cluster, sources, heir, givenUp);
-              return choices
-                  .apply(restore)
-                  .heedingErasuresIn(foldersBeside(sources))
-                  .run(out::println);
+              return choices.apply(restore).run(out::println);
             });
+    if (tally.wholeCut()) {
+      out.printf(
+          "Restored %d actors, as after a power cut. The tasks, trades and letters that were under way go on.%n",
+          tally.restored());
+      return;
+    }
     out.printf(
         "Restored %d actors. %d had moved to other regions, and stay as they are. %d that other regions knew of were in no backup, and start afresh.%n",
         tally.restored(), tally.kept(), tally.emptied());

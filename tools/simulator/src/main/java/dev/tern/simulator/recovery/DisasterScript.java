@@ -128,6 +128,10 @@ final class DisasterScript {
     deployments.add(new SimDeployment(world, "cluster-" + deployments.size(), formerRegions));
     int first = world.random().nextInt(2);
     NAMES.subList(first, first + regions).forEach(current()::join);
+    if (formerRegions > 0) {
+      current().cluster.awaitReady(120_000);
+      current().cluster.joinWaitingRegions();
+    }
     awaitActive(regions);
   }
 
@@ -402,7 +406,8 @@ final class DisasterScript {
     SimRegion heir = pick(deployment.survivors(Standing.ACTIVE));
     List<TakenBackup> given = backups.stream().filter(this::isGiven).toList();
     alwaysGiven.retainAll(given);
-    List<Restore.Source> sources = given.stream().map(TakenBackup::source).toList();
+    List<Restore.Source> sources =
+ Restore.inOrder(List.of(), given.stream().map(TakenBackup::source).toList());
     // This operator goes on with whatever backups there are.
     Set<String> givenUp = new HashSet<>(NAMES);
     topology().regions().forEach(it -> givenUp.add(it.name()));

@@ -192,12 +192,16 @@ public final class MixedSimulation {
   }
 
   private void restore(StandbyCluster in, String cluster) {
-    Collections.shuffle(backups, world.random());
+    // An old site's disks are of no known age, and may be named before or after any other.
+    List<Restore.Source> disks = backups.stream().filter(it -> it.manifest().stopped()).toList();
+    List<Restore.Source> others = backups.stream().filter(it -> !disks.contains(it)).toList();
+    List<Restore.Source> sources =
+        world.chance(0.5) ? Restore.inOrder(disks, others) : Restore.inOrder(List.of(), backups);
     SimRegion heir = in.any(in.sites());
     command(
         in,
         heir,
-        envoy -> new Restore(envoy, cluster, backups, heir.name(), Set.of()).run(this::note));
+        envoy -> new Restore(envoy, cluster, sources, heir.name(), Set.of()).run(this::note));
     audited = backedUp;
   }
 

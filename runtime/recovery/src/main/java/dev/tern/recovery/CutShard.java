@@ -1,0 +1,104 @@
+package dev.tern.recovery;
+
+import static java.util.Objects.requireNonNull;
+import java.util.stream.Collectors;
+import dev.tern.core.store.Store;
+import java.util.Arrays;
+import java.util.ArrayList;
+import dev.tern.core.ownership.OwnershipHeader;
+import dev.tern.api.spi.Output;
+import dev.tern.core.standby.StandbyGroup;
+import dev.tern.core.directory.Location;
+import dev.tern.core.store.StoredShard;
+import java.util.Map;
+import dev.tern.core.data.Erasure;
+import dev.tern.core.ActorId;
+import java.util.TreeMap;
+import dev.tern.core.recovery.LocationReport;
+import java.util.List;
+import java.util.HashMap;
+import dev.tern.core.state.LiveState;
+import dev.tern.core.shard.StoreKeys;
+import java.util.Set;
+import java.util.LinkedHashMap;
+import dev.tern.core.state.StoredState;
+import java.util.stream.Stream;
+import dev.tern.core.ownership.OwnershipHeader.Standing;
+import java.util.NavigableMap;
+
+/** One shard in every region of a whole backup, as a new cluster is to start on it. */
+final class CutShard {
+  /** They speak of the old stores and nodes. The new ones begin histories of their own. */
+  private static final List<byte[]> OF_WITNESSES =
+      List.of(
+          StoreKeys.lastMark(),
+          StoreKeys.earlierMarks(),
+          StoreKeys.othersMarks(),
+          StoreKeys.witnessRegions(),
+          StoreKeys.witnessNames());
+
+  private final Map<Integer, Long> epochs = new HashMap<>();
+  private final Map<Integer, NavigableMap<byte[], byte[]>> rowsByRegion = new LinkedHashMap<>();
+
+  CutShard(BackupManifest manifest, List<StoredShard> stored) {
+    for (int i = 0; i < stored.size(); i++) {
+      NavigableMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
+      stored.get(i).rows().forEach(it -> rows.put(it.key(), it.value()));
+      OF_WITNESSES.forEach(rows::remove);
+      rowsByRegion.put(manifest.regions().get(i), rows);
+      epochs.put(manifest.regions().get(i), stored.get(i).epoch());
+    }
+  }
+
+  /** It skips the epochs that the old cluster may have used since, as a promotion does. */
+  StoredShard toLoadIn(int region) {
+    return new StoredShard(
+        requireNonNull(epochs.get(region)) + StandbyGroup.EPOCHS_SKIPPED,
+        requireNonNull(rowsByRegion.get(region)).entrySet().stream()
+            .map(it -> new Store.Entry(it.getKey(), it.getValue()))
+            .toList());
+  }
+
+  /** Leaves nothing but a mark of those that were erased after the backup, and returns them. */
+  List<ActorId> erase(Erasures erasures, int shard, int heir) {
+    List<ActorId> erased = new ArrayList<>();
+    for (ActorId actor : erasures.actorsIn(shard)) {
+      Set<Erasure> recorded =
+          valuesOf(StoreKeys.erasure(actor)).map(Erasure::read).collect(Collectors.toSet());
+      if (erasures.after(actor, recorded).orElse(null) instanceof Erasure erasure) {
+        erase(erasure, heir);
+        erased.add(actor);
+      }
+    }
+    return erased;
+  }
+
+  /** As if it had moved to the heir, and been erased there. Its data reaches no new disk. */
+  private void erase(Erasure erasure, int heir) {
+    byte[] home = StoreKeys.image(StoreKeys.Role.HOME, erasure.actor());
+    long generation =
+        valuesOf(home)
+            .map(it -> LocationReport.ofHome(new Store.Entry(home, it)))
+            .mapToLong(it -> it.location().generation())
+            .max()
+            .orElse(1);
+    Location at = new Location(heir, generation + 1);
+    Store.Entry record = Erasures.rowOf(erasure);
+    rowsByRegion.forEach(
+        (region, rows) -> {
+          StoreKeys.allOf(erasure.actor())
+              .forEach(prefix -> rows.subMap(prefix, StoreKeys.beyond(prefix)).clear());
+          OwnershipHeader header =
+              new OwnershipHeader(region == heir ? Standing.RESIDENT : Standing.POINTER, at);
+          byte[] state = region == heir ? LiveState.deletedState() : StoredState.NO_BYTES;
+          Output value = new Output();
+          var _ = StoredState.ABSENT.next(header.bare(erasure.version()), state, null, value);
+          rows.put(home, value.toBytes());
+          rows.put(record.key(), record.value());
+        });
+  }
+
+  private Stream<byte[]> valuesOf(byte[] key) {
+    return rowsByRegion.values().stream().flatMap(it -> Stream.ofNullable(it.get(key)));
+  }
+}

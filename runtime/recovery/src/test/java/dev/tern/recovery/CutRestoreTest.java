@@ -1,0 +1,189 @@
+package dev.tern.recovery;
+
+import dev.tern.testkit.probe.MultiProbeRef;
+import dev.tern.testkit.probe.SingleProbeType;
+import dev.tern.testkit.probe.SingleProbeRef;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.assertThat;
+import dev.tern.testkit.trades.Merchant;
+import dev.tern.core.shard.HostStats;
+import dev.tern.testkit.cluster.SimNode;
+import dev.tern.api.spi.Request;
+import dev.tern.core.standby.StandbyGroup;
+import dev.tern.api.spi.Answer;
+import dev.tern.core.directory.Topology;
+import java.nio.file.Path;
+import dev.tern.testkit.world.SimLinks;
+import dev.tern.core.ActorId;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+/** A new cluster starts on one whole backup, as after a power cut. */
+final class CutRestoreTest {
+  private static final Request ANA = SingleProbeRef.Requests.look("ana");
+  private static final Request BO = SingleProbeRef.Requests.look("bo");
+
+  private final Drill drill = new Drill(1, "tern", 0, "east", "west", "south");
+  @TempDir Path root;
+
+  @Test
+  void aTaskThatHadMadeItsFirstUpdateMakesItsSecond() {
+    Request task = beginTask();
+    Drill next = new Drill(2, "tern-2", 3, "south", "east", "west");
+
+    assertThat(next.restore("east", backUp("all")).wholeCut()).isTrue();
+    next.world.runForMs(30_000);
+
+    assertThat(next.confirm("east", BO)).containsExactly(11L);
+    assertThat(next.call("east", task).getFirst()).isInstanceOf(Answer.Confirmed.class);
+    assertThat(next.confirm("east", ANA)).containsExactly(10L);
+    assertThat(next.confirm("east", MultiProbeRef.Requests.append("lobby", 1, 0)))
+        .containsExactly(12L, 1L);
+  }
+
+  @Test
+  void withoutARegionForEachItAsksBeforeItLeavesATaskStuck() {
+    beginTask();
+    BackupFolder backup = backUp("all");
+    Drill next = new Drill(2, "tern-2", 3, "east", "west");
+
+    assertThatThrownBy(() -> next.restore("east", backup))
+        .hasMessageContaining("has no region named south");
+    next.rejoin("south");
+    next.restore("east", backup);
+    next.world.runForMs(30_000);
+
+    assertThat(next.confirm("east", BO)).containsExactly(11L);
+  }
+
+  @Test
+  void aTradeAndItsLettersEndOnce() {
+    Merchants market = Merchants.open(drill);
+    market.in("south").create("bo", Merchant.NOTARY);
+    market.create("ana");
+    drill.client("east").caller().call(Merchants.deal(1, 30, "ana", "bo"), _ -> {});
+    drill.world.runUntil(() -> drill.cluster.count(HostStats.Event.TRADE_MADE) > 0, 2000);
+    drill.silence("east", "south");
+    drill.world.runForMs(500);
+
+    Merchants next = Merchants.open(new Drill(2, "tern-2", 3, "east", "west", "south"));
+    next.drill().restore("east", backUp("all"));
+    next.drill().world.runForMs(20_000);
+
+    assertThat(next.holdings("ana").gold()).isEqualTo(70);
+    assertThat(next.holdings("bo").gold()).isEqualTo(130);
+    assertThat(next.holdings(Merchant.NOTARY).attested()).containsExactly(1L, 1L);
+  }
+
+  @Test
+  void regionsKeepTheirIdsAndNamesTheirActorsAndNoEpochIsUsedAgain() {
+    drill.confirm("west", SingleProbeRef.Requests.append("ana", 1, 0));
+    int shard = ActorId.of(SingleProbeType.INSTANCE.id(), "ana").shard();
+    Topology then = drill.cluster.directory().topology();
+    Drill next = new Drill(2, "tern-2", 4, "north", "south", "west", "east");
+
+    next.restore("east", backUp("all"));
+
+    Topology now = next.cluster.directory().topology();
+    assertThat(now.regions().subList(0, 3))
+        .map(Topology.Region::name)
+        .isEqualTo(then.regions().stream().map(Topology.Region::name).toList());
+    assertThat(now.regions().getLast()).matches(it -> it.id() == 5 && it.name().equals("north"));
+    assertThat(now.family()).isEqualTo(then.family()).isNotEqualTo(now.founderToken());
+    assertThat(now.floor()).isGreaterThan(then.floor());
+    assertThat(next.confirm("north", SingleProbeRef.Requests.append("ana", 2, 0)))
+        .containsExactly(1L, 2L);
+    assertThat(next.confirm("north", SingleProbeRef.Requests.append("bo", 3, 0)))
+        .containsExactly(3L);
+    assertThat(next.region("west").store().stored(shard).epoch())
+        .isGreaterThan(StandbyGroup.EPOCHS_SKIPPED);
+  }
+
+  @Test
+  void oneThatWasCutShortEndsOnlyWithTheSameBackup() {
+    drill.confirm("west", SingleProbeRef.Requests.append("ana", 1, 0));
+    BackupFolder first = backUp("first");
+    drill.confirm("west", SingleProbeRef.Requests.append("ana", 2, 0));
+    BackupFolder second = backUp("second");
+    Drill next = new Drill(2, "tern-2", 3, "east", "west", "south");
+    SimLinks.Cut cut = next.silence("east", "south");
+    assertThatThrownBy(() -> next.restore("east", first)).hasMessageContaining("repeat");
+    next.cluster.links().remove(cut);
+    next.cluster.nodes().forEach(SimNode::losePower);
+    next.cluster.nodes().forEach(SimNode::start);
+
+    assertThatThrownBy(() -> next.restore("east", second))
+        .hasMessageContaining("A restore from another backup was begun here");
+    next.restore("east", first);
+
+    assertThat(next.confirm("south", ANA)).containsExactly(1L);
+    assertThatThrownBy(() -> next.restore("east", first)).hasMessageContaining("already");
+  }
+
+  @Test
+  void theSameBackupRestoresARegionThatTheNewClusterLoses() {
+    drill.confirm("west", SingleProbeRef.Requests.append("ana", 1, 0));
+    BackupFolder backup = backUp("all");
+    drill.confirm("west", SingleProbeRef.Requests.append("ana", 2, 0));
+    BackupFolder givenUp = backUp("later");
+    Drill next = new Drill(2, "tern-2", 3, "east", "west", "south");
+    next.restore("east", backup);
+    next.region("west").destroy();
+    next.declareLost("west");
+
+    assertThatThrownBy(() -> next.restore("east", givenUp)).hasMessageContaining("another cluster");
+    next.restore("east", backup);
+
+    assertThat(next.confirm("south", ANA)).containsExactly(1L);
+  }
+
+  @Test
+  void aPromotedRegionComesHomeAndOneThatWasLeavingLeaves() {
+    drill.rejoin("north");
+    drill.turnStandbysOn();
+    drill.confirm("west", SingleProbeRef.Requests.append("ana", 1, 0));
+    drill.confirm("north", SingleProbeRef.Requests.append("bo", 2, 0));
+    drill.world.runForMs(2000);
+    drill.promote("west");
+    drill.region("north").nodes().getFirst().requestLeave("south");
+    drill.world.runUntil(() -> drill.region("north").is(Topology.Standing.LEAVING), 10_000);
+    drill.world.runForMs(300);
+    Drill next = new Drill(2, "tern-2", 4, "east", "west", "south", "north");
+
+    next.restore("east", backUp("all"));
+    next.turnStandbysOn();
+
+    assertThat(next.world.runUntil(() -> next.region("north").is(Topology.Standing.LEFT), 120_000))
+        .isTrue();
+    assertThat(next.confirm("east", ANA)).containsExactly(1L);
+    assertThat(next.confirm("east", BO)).containsExactly(2L);
+  }
+
+  @Test
+  void aDirectoryThatGoesBackToBeforeTheRestoreGivesNoNameAway() {
+    drill.confirm("west", SingleProbeRef.Requests.append("ana", 1, 0));
+    Drill next = new Drill(2, "tern-2", 3, "east", "west", "south");
+    long waiting = next.world.nanos();
+    next.restore("east", backUp("all"));
+
+    next.cluster.directory().goBackTo(waiting);
+    next.world.runForMs(20_000);
+
+    assertThat(next.confirm("south", SingleProbeRef.Requests.append("ana", 2, 0)))
+        .containsExactly(1L, 2L);
+  }
+
+  /** It has updated ana, and cannot reach bo. */
+  private Request beginTask() {
+    drill.confirm("west", ANA.withMoveHere());
+    drill.confirm("south", BO.withMoveHere());
+    drill.silence("west", "south");
+    Request task =
+        SingleProbeRef.Requests.relay("ana", 10, "bo", "lobby").withIdempotencyKey("once");
+    drill.call("west", task);
+    return task;
+  }
+
+  private BackupFolder backUp(String name) {
+    return drill.backUpAtOnce(root.resolve(name));
+  }
+}

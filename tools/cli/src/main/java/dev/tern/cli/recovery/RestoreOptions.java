@@ -1,0 +1,48 @@
+package dev.tern.cli.recovery;
+
+import java.util.List;
+import dev.tern.recovery.BackupFolder;
+import dev.tern.recovery.Restore;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** What {@code tern restore} and {@code tern up --restore} both take. */
+public final class RestoreOptions {
+  @Option(
+      names = "--newer",
+      paramLabel = "BACKUP",
+      description = "A backup that was taken after all those named before it. May be repeated.")
+  List<Path> newer = new ArrayList<>();
+
+  @Option(
+      names = "--rehearsal",
+      description =
+          "The old cluster goes on. What the new one erases then counts for no other's restore.")
+  boolean rehearsal;
+
+  @Mixin ErasuresOption erasures;
+
+  // Lets a new cluster start with no list of erased actors; the gain has no figure. Off, since
+  // those that were erased after the backup then come back. Give it only if the list is lost. See
+  // journal/erasure.md.
+  @Option(
+      names = "--without-erasures",
+      description = "Go on though the list of erased actors is lost. Erase them again afterwards.")
+  boolean withoutErasures;
+
+  /** Checks every byte of these backups and the newer ones, before anything is changed. */
+  public List<Restore.Source> verified(List<Path> first) {
+    return Restore.inOrder(sources(first), sources(newer));
+  }
+
+  private static List<Restore.Source> sources(List<Path> backups) {
+    return backups.stream().map(BackupFolder::new).map(Restore.Source::verified).toList();
+  }
+
+  Restore applyTo(Restore restore) {
+    return (rehearsal ? restore.asRehearsal() : restore)
+        .heeding(erasures::listFor, !withoutErasures);
+  }
+}
