@@ -102,9 +102,13 @@ final class RestoredTradesTest {
     long restored = drill.await(reader.call(insisted)).version();
     assertThat(restored).matches(it -> it > now.version() && (it - now.version()) % 1_000_000 == 1);
     ActorRow back = drill.await(reader.get(MerchantType.INSTANCE, "bo", true));
-    assertThat(drill.await(reader.call(restore.request(back, now, back.version()))).version())
-        .as("a state from after the last trade")
-        .isEqualTo(restored + 1);
+    assertThatThrownBy(() -> drill.await(reader.call(restore.request(back, now, back.version()))))
+        .hasMessageContaining("was put back past a trade");
+    drill.call("west", MerchantRef.Requests.dealAlone("bo", 3));
+    ActorRow later = drill.await(reader.get(MerchantType.INSTANCE, "bo", true));
+    assertThat(drill.await(reader.call(restore.request(later, back, later.version()))).version())
+        .as("a state from after the last trade, and after it was taken back")
+        .isEqualTo(restored + 2);
   }
 
   @Test

@@ -1,5 +1,9 @@
 package dev.tern.core.ownership;
 
+import dev.tern.api.spi.Input;
+import dev.tern.core.shard.StoredOutcome;
+import dev.tern.api.spi.TradePart;
+import dev.tern.api.spi.Malformed;
 import java.util.function.Consumer;
 import dev.tern.core.data.Erasure;
 import dev.tern.core.shard.StoreKeys;
@@ -31,6 +35,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class ActorRepairs {
   private static final String ERASED = "the actor has been erased, and that is final";
+  private static final String HOW_TO_INSIST =
+      "; to restore it all the same, give --accept-data-loss, or refuse_trades=none";
 
   private final OwnershipRecord home;
   private final OwnedActor resident;
@@ -38,6 +44,9 @@ final class ActorRepairs {
   private final Shard shard;
   private @Nullable CallAttempt waiting;
   private boolean mayRun;
+
+  /** Whether the one that waits is a restore that goes past a trade. */
+  private boolean tears;
 
   ActorRepairs(OwnershipRecord home, OwnedActor resident, ClientTable clients, Shard shard) {
     this.clients = clients;
@@ -54,15 +63,45 @@ final class ActorRepairs {
     }
     waiting = attempt;
     mayRun = false;
+    tears = false;
     if (attempt.method() instanceof StateRestore) {
       Consumer<Optional<String>> then = home.pinned(it -> admit(attempt, it));
       long trades = home.tradesMade();
-      unlessErased(
-          then,
-          () -> TornTradeCheck.run(shard, home.id(), trades, attempt.call().arguments(), then));
+      unlessErased(then, () -> checkTrades(attempt, trades, then));
     } else {
       admit(attempt, Optional.empty());
     }
+  }
+
+  private void checkTrades(CallAttempt attempt, long trades, Consumer<Optional<String>> then) {
+    StateRestore.Terms terms;
+    try {
+      terms = StateRestore.Terms.read(new Input(attempt.call().arguments()));
+    } catch (Malformed _) {
+      then.accept(Optional.of("this is no earlier state"));
+      return;
+    }
+    boolean insists = terms.refused() == StateRestore.RefusedTrades.NONE;
+    TornTradeCheck.run(
+        shard,
+        home.id(),
+        trades,
+        resident.outcomeKey(TornTradeCheck.LAST_TEAR),
+        terms,
+        doubt -> {
+          tears |= doubt.isPresent() && !attempt.answered();
+          then.accept(doubt.filter(_ -> !insists).map(it -> it + HOW_TO_INSIST));
+        });
+  }
+
+  private void noteTear(Answer outcome) {
+    StoredOutcome.Term term = StoredOutcome.Term.LASTING;
+    shard
+        .outcomes()
+        .keep(
+            resident.outcomeKey(TornTradeCheck.LAST_TEAR),
+            new StoredOutcome(shard.clockS(), TradePart.METHOD, outcome, 0, term));
+    resident.hasMemoriesUntil(shard.clockS() + term.lengthS());
   }
 
   private void unlessErased(Consumer<Optional<String>> object, Runnable otherwise) {
@@ -196,6 +235,9 @@ final class ActorRepairs {
       }
       state = earlier;
       outcome = new Answer.Confirmed(resident.live().version(), StoredState.NO_BYTES);
+      if (tears) {
+        noteTear(outcome);
+      }
     } else {
       outcome = new Answer.Rejected("the actor has changed, and is at version " + version, false);
     }
