@@ -93,7 +93,7 @@ public record BackupReader(BackupFolder folder, BackupManifest manifest) {
     Input in = new Input(change);
     long version = in.readVarLong();
     byte[] state = Delta.apply(stored.state(), in);
-    return ActorRow.of(actor, version, LiveState.isDeleted(state), state)
+    return ActorRow.of(actor, version, LiveState.hasEnded(state), state)
         .withLeases(stored.leases());
   }
 

@@ -255,7 +255,7 @@ final class ShardBackup {
 
   ActorRow row(ActorId held) {
     StoredState image = image(held);
-    return ActorRow.of(held, version(held), LiveState.isDeleted(image.state()), image.state())
+    return ActorRow.of(held, version(held), LiveState.hasEnded(image.state()), image.state())
         .withLeases(OwnershipHeader.leasesIn(image.header()));
   }
 

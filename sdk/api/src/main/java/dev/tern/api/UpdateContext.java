@@ -43,6 +43,12 @@ public interface UpdateContext extends Context {
    */
   void delete();
 
+  /**
+   * As {@link #delete}, but the key can be used again: the next update finds a new actor, whose
+   * version goes on from this one's.
+   */
+  void clear();
+
   /** Deletes this actor once the delay has passed. Asking again replaces the delay. */
   void deleteAfter(Duration delay);
 }

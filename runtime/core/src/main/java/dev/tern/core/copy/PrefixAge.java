@@ -26,7 +26,7 @@ final class PrefixAge {
   void restore(CopyHeader header, byte[] state) {
     if (header.restsSinceBefore(dropsOfBuild)) {
       drops = header.drops();
-      if (!LiveState.isDeleted(state)) {
+      if (!LiveState.hasEnded(state)) {
         unfitVersion = header.version();
       }
     }

@@ -62,6 +62,9 @@ public final class ActorEffects {
     /** Makes these bytes the running state. */
     void resetLive(byte[] state, long version);
 
+    /** Has its next events numbered above all that its followers may have had. */
+    void eventsWentBack();
+
     /** Runs the calls that wait. */
     void runQueued();
 
@@ -216,9 +219,14 @@ public final class ActorEffects {
           agenda.clear();
           expiry.deleted();
         }
+        case Effect.Clearing _ -> {
+          timers.clear();
+          agenda.clear();
+          seat.eventsWentBack();
+        }
       }
     }
-    if (!live.deleted()) {
+    if (!live.ended()) {
       expiry.updated(live.version());
     }
     room.expect(live.checkpointBytes());

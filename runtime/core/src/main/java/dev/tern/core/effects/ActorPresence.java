@@ -101,7 +101,7 @@ final class ActorPresence {
     if (!(joined instanceof Answer.Confirmed)) {
       return joined == null ? NOT_YET : joined;
     }
-    if (!seat.live().deleted()) {
+    if (!seat.live().ended()) {
       leases.grant(name, left, silentMs);
     }
     return PRESENT;

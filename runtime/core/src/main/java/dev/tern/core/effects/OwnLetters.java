@@ -143,7 +143,7 @@ record OwnLetters(
       return true;
     }
     Answer answer = runForCaller(joining);
-    if (answer instanceof Answer.Confirmed && !seat.live().deleted()) {
+    if (answer instanceof Answer.Confirmed && !seat.live().ended()) {
       leases.grant(lease.name(), lease.letter(), 0);
     } else if (answer instanceof Answer.Rejected) {
       leases.retryAfterALeave(lease);

@@ -170,7 +170,7 @@ final class ActorRepairs {
 
   private Answer migrate(ActorType<?> type) {
     byte[] state = resident.savedState();
-    if (LiveState.isDeleted(state) || Migrations.dueIn(type.state(), state).isEmpty()) {
+    if (LiveState.hasEnded(state) || Migrations.dueIn(type.state(), state).isEmpty()) {
       return new Answer.Confirmed(resident.savedVersion(), StoredState.NO_BYTES);
     }
     LiveState live = resident.live();

@@ -138,9 +138,13 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
     return floors().versionAfter(version);
   }
 
-  /** Call it before the running state is replaced by one that does not follow from it. */
-  void eventsWentBack() {
+  /** For when the running state is replaced by one that does not follow from it. */
+  @Override
+  public void eventsWentBack() {
     ownFloors = floors().withEventsTakenBack(shard.host().regionClock().nowMs());
+    if (live != null) {
+      live.setFloors(floors());
+    }
   }
 
   private NumberFloors floors() {
@@ -248,7 +252,7 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
     int roomBytes = StateQuery.roomIn(attempt.call().arguments());
     boolean tooLarge = roomBytes > 0 && savedState().length > roomBytes;
     ActorRow row =
-        ActorRow.of(id, version, LiveState.isDeleted(savedState()), savedState())
+        ActorRow.of(id, version, LiveState.hasEnded(savedState()), savedState())
             .withLeases(affairs == null ? StoredState.NO_BYTES : affairs.leases())
             .readIn(Lineage.of(shard.host().cluster().topology()))
             .withStateIf(roomBytes > 0);

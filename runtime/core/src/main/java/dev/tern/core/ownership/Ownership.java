@@ -223,7 +223,7 @@ public final class Ownership {
   void startTask(CallAttempt attempt, OwnershipRecord home, OwnedActor resident) {
     tasks.call(
         attempt,
-        LiveState.isDeleted(home.state()),
+        LiveState.hasEnded(home.state()),
         () -> new OwnedTaskStorage(shard, home, resident));
   }
 

@@ -69,7 +69,7 @@ public record OwnershipHeader(Standing standing, Location location) {
     if (header.standing != Standing.POINTER && mayBeHeld(in)) {
       return ActorRow.unsettled(actor);
     }
-    return ActorRow.of(actor, version, LiveState.isDeleted(image.state()), image.state())
+    return ActorRow.of(actor, version, LiveState.hasEnded(image.state()), image.state())
         .withLeases(leasesIn(image.header()));
   }
 

@@ -293,7 +293,7 @@ public final class OwnershipRecord extends Activation {
         region(),
         location.generation(),
         occupied() ? resident().savedVersion() : 0,
-        occupied() && LiveState.isDeleted(state()));
+        occupied() && LiveState.hasEnded(state()));
   }
 
   /** The actor as of the open batch, as an operator sees it. */

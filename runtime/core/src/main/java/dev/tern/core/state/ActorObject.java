@@ -39,6 +39,9 @@ final class ActorObject {
    */
   static final byte[] DELETED = {0, 'g', 'o', 'n', 'e'};
 
+  /** The same for one that has been cleared. It stands for an object that is yet to be made. */
+  private static final byte[] CLEARED = {0, 'n', 'e', 'w'};
+
   private final TurnContext context;
   private final KeptEffects effects;
   private final ActorType<Object> type;
@@ -66,6 +69,7 @@ final class ActorObject {
   private boolean newborn;
 
   private boolean deleted;
+  private boolean cleared;
 
   /**
    * Whether the object has had a query that may have written, or an update: its maps may change
@@ -81,7 +85,7 @@ final class ActorObject {
   /** The answer to the last run in which the actor's own code threw {@link Rejected}. */
   private @Nullable Answer declined;
 
-  /** Whether the checkpoint is of version 0, and so stands for an object that is yet to be made. */
+  /** Whether the checkpoint is of version 0 or cleared, and so stands for an object that is yet to be made. */
   private boolean checkpointIsBirth;
 
   @SuppressWarnings("unchecked") // Only objects that the type itself made are passed back to it.
@@ -104,6 +108,15 @@ final class ActorObject {
 
   static boolean isDeleted(byte[] state) {
     return Arrays.equals(state, DELETED);
+  }
+
+  static boolean isCleared(byte[] state) {
+    return Arrays.equals(state, CLEARED);
+  }
+
+  /** Whether its last update has deleted or cleared it. */
+  boolean ended() {
+    return deleted || cleared;
   }
 
   ActorId id() {
@@ -159,7 +172,7 @@ final class ActorObject {
 
   void startFrom(byte[] state, boolean isBirth) {
     checkpoint = state;
-    checkpointIsBirth = isBirth;
+    checkpointIsBirth = isBirth || isCleared(state);
     revert();
   }
 
@@ -167,6 +180,7 @@ final class ActorObject {
   void revert() {
     drop();
     deleted = isDeleted(checkpoint);
+    cleared = isCleared(checkpoint);
   }
 
   /** Has the object decoded anew when it is next needed. */
@@ -318,8 +332,8 @@ final class ActorObject {
     writeFailure = null;
     StateWriting writing = StateWriting.byFields();
     try {
-      if (deleted) {
-        scratch.truncate(0).writeRaw(DELETED);
+      if (ended()) {
+        scratch.truncate(0).writeRaw(deleted ? DELETED : CLEARED);
       } else {
         Object whole = actor();
         scratch.setUnknownFields(unknownFields);
@@ -338,11 +352,11 @@ final class ActorObject {
       scratch.setStateWriting(null);
       scratch.setUnknownFields(null);
     }
-    if (scratch.size() > maxBytes || !(deleted || type.alwaysReadsBack() || readsBack(writing))) {
+    if (scratch.size() > maxBytes || !(ended() || type.alwaysReadsBack() || readsBack(writing))) {
       return false;
     }
     checkpoint = scratch.toBytes();
-    checkpointIsBirth = false;
+    checkpointIsBirth = isCleared(checkpoint);
     return true;
   }
 
@@ -410,12 +424,26 @@ final class ActorObject {
     } else if (turn.method() != RecordedUpdate.REWRITE) {
       throw new Malformed("this build of " + type.name() + " has no such update");
     }
+    newborn = false;
+    cleared = false;
+    if (context.deletes() || context.clears()) {
+      end(target);
+    }
+  }
+
+  /** A deletion is final, so it wins if both are asked for. */
+  private void end(Object target) {
+    type.onDelete(target, context);
     if (context.deletes()) {
-      type.onDelete(target, context);
       context.note(new Effect.Deletion());
       deleted = true;
+    } else {
+      context.note(new Effect.Clearing());
+      actor = type.create();
+      unknownFields = null;
+      newborn = true;
+      cleared = true;
     }
-    newborn = false;
   }
 
   private void runMethod(Object target, RecordedUpdate update) {

@@ -32,6 +32,7 @@ public sealed interface Effect {
       case Cancellation(String name) -> out.writeByte(3).writeString(name);
       case LaterDeletion(long delayMs) -> out.writeByte(4).writeLong(delayMs);
       case Deletion _ -> out.writeByte(5);
+      case Clearing _ -> out.writeByte(6);
     }
   }
 
@@ -43,6 +44,7 @@ public sealed interface Effect {
       case 3 -> new Cancellation(in.readString());
       case 4 -> new LaterDeletion(in.readLong());
       case 5 -> new Deletion();
+      case 6 -> new Clearing();
       default -> throw new Malformed("this is no effect");
     };
   }
@@ -300,4 +302,7 @@ public sealed interface Effect {
 
   /** The end of the actor, and so of all its reminders and timers. */
   record Deletion() implements Effect {}
+
+  /** The same for an actor whose key is to be used again. */
+  record Clearing() implements Effect {}
 }

@@ -124,7 +124,7 @@ public final class LiveState {
   /** Whether a stored value may have a state, be it only an earlier one that a tail builds on. */
   public static boolean isIn(byte[] stored) {
     StoredState image = StoredState.load(stored);
-    return image.tailLength() > 0 || (image.state().length > 0 && !isDeleted(image.state()));
+    return image.tailLength() > 0 || (image.state().length > 0 && !hasEnded(image.state()));
   }
 
   public static byte[] deletedState() {
@@ -133,6 +133,16 @@ public final class LiveState {
 
   public static boolean isDeleted(byte[] savedState) {
     return ActorObject.isDeleted(savedState);
+  }
+
+  /** Whether it is that of an actor that was deleted or cleared, and so holds no fields. */
+  public static boolean hasEnded(byte[] savedState) {
+    return isDeleted(savedState) || ActorObject.isCleared(savedState);
+  }
+
+  /** The same, of this actor. */
+  public boolean ended() {
+    return object.ended();
   }
 
   public boolean deleted() {

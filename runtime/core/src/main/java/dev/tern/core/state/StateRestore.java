@@ -99,9 +99,9 @@ public record StateRestore(ActorType<?> type) implements ActorMethod {
       var _ = Terms.read(in);
       int checksum = in.readInt();
       in.readSlice();
-      byte[] state = Delta.apply(LiveState.isDeleted(present) ? StoredState.NO_BYTES : present, in);
+      byte[] state = Delta.apply(LiveState.hasEnded(present) ? StoredState.NO_BYTES : present, in);
       boolean fits = state.length > 0 && state.length <= Limits.STATE_BYTES;
-      return fits && checksum(state) == checksum && !LiveState.isDeleted(state) ? state : null;
+      return fits && checksum(state) == checksum && !LiveState.hasEnded(state) ? state : null;
     } catch (Malformed e) {
       return null;
     }

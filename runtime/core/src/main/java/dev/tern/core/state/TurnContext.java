@@ -36,6 +36,7 @@ final class TurnContext implements UpdateContext, EventFloor {
   private @Nullable List<Effect> effects;
   private int effectBytes;
   private boolean deletes;
+  private boolean clears;
 
   /** Whether the turn, if it failed, may have changed the object first. */
   boolean tainted;
@@ -58,6 +59,7 @@ final class TurnContext implements UpdateContext, EventFloor {
     effects = null;
     effectBytes = 0;
     deletes = false;
+    clears = false;
     tainted = true;
   }
 
@@ -99,6 +101,10 @@ final class TurnContext implements UpdateContext, EventFloor {
 
   boolean deletes() {
     return deletes;
+  }
+
+  boolean clears() {
+    return clears;
   }
 
   @Override
@@ -170,6 +176,11 @@ final class TurnContext implements UpdateContext, EventFloor {
   @Override
   public void delete() {
     deletes = true;
+  }
+
+  @Override
+  public void clear() {
+    clears = true;
   }
 
   @Override

@@ -1,0 +1,29 @@
+package dev.tern.testkit.junit;
+
+import dev.tern.api.Actor;
+import dev.tern.api.Update;
+import dev.tern.api.Instances;
+import java.util.List;
+import java.util.ArrayList;
+import dev.tern.api.UpdateContext;
+import dev.tern.api.Query;
+@Actor(Instances.MULTI)
+public class Guestbook {
+  private final List<String> names = new ArrayList<>();
+
+  @Update
+  public void sign(String name) {
+    names.add(name);
+  }
+
+  @Update
+  public void wipe(UpdateContext context) {
+    context.clear();
+  }
+
+  @Query
+  public List<String> names() {
+    return names;
+  }
+}
+
