@@ -49,19 +49,10 @@ public final class SubjectPrefixFile {
   public static void checkAndNote(Path dataFolder, List<IssuerConfig> issuers) {
     Path file = dataFolder.resolve(NAME);
     try {
-      Properties earlier = new Properties();
-      if (Files.exists(file)) {
-        earlier.load(new StringReader(Files.readString(file)));
-      }
+      Properties earlier = check(file, issuers);
       Properties known = new Properties();
       known.putAll(earlier);
-      for (IssuerConfig issuer : issuers) {
-        String prefix = issuer.subjectPrefixAmong(issuers);
-        if (issuer.subjectPrefix() == null) {
-          checkDefault(issuer.name(), prefix, earlier);
-        }
-        known.setProperty(issuer.name(), prefix);
-      }
+      issuers.forEach(it -> known.setProperty(it.name(), it.subjectPrefixAmong(issuers)));
       if (!known.entrySet().equals(earlier.entrySet())) {
         StringWriter text = new StringWriter();
         known.store(text, null);
@@ -70,6 +61,27 @@ public final class SubjectPrefixFile {
     } catch (IOException | UncheckedIOException e) {
       LOG.warn("Cannot use {}, so a change of security.issuers may go unchecked", file, e);
     }
+  }
+
+  /**
+   * Holds a new cluster's issuers against those that were noted in a backup, if any were.
+   *
+   * @throws BadConfig if a default would change who is who
+   */
+  public static void checkRestore(Path backup, List<IssuerConfig> issuers) throws IOException {
+    var _ = check(backup.resolve(NAME), issuers);
+  }
+
+  /** Returns what the file holds. */
+  private static Properties check(Path file, List<IssuerConfig> issuers) throws IOException {
+    Properties earlier = new Properties();
+    if (Files.exists(file)) {
+      earlier.load(new StringReader(Files.readString(file)));
+    }
+    issuers.stream()
+        .filter(it -> it.subjectPrefix() == null)
+        .forEach(it -> checkDefault(it.name(), it.subjectPrefixAmong(issuers), earlier));
+    return earlier;
   }
 
   private static void checkDefault(String issuer, String prefix, Properties earlier) {

@@ -1,5 +1,6 @@
 package dev.tern.server.security;
 
+import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tern.server.config.BadConfig;
@@ -57,6 +58,15 @@ final class SubjectPrefixFileTest {
     SubjectPrefixFile.checkUpgrade(0, List.of(ONE, TWO));
     SubjectPrefixFile.checkUpgrade(6, List.of(ONE));
     SubjectPrefixFile.checkUpgrade(6, List.of(issuer("a", ""), issuer("b", "b|")));
+  }
+
+  @Test
+  void aNewClusterIsHeldToThePrefixesInItsBackup() throws IOException {
+    start(ONE, TWO);
+
+    SubjectPrefixFile.checkRestore(folder, List.of(ONE, TWO));
+    assertThatThrownBy(() -> SubjectPrefixFile.checkRestore(folder, List.of(ONE)))
+        .hasMessageContaining("would get other subjects");
   }
 
   private void assertRefused(String advice, IssuerConfig... issuers) {

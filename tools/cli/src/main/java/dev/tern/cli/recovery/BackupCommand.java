@@ -1,5 +1,7 @@
 package dev.tern.cli.recovery;
 
+import dev.tern.server.config.SecurityConfig;
+import dev.tern.server.security.SubjectPrefixFile;
 import picocli.CommandLine.Mixin;
 import static java.util.Objects.requireNonNull;
 
@@ -211,16 +213,23 @@ public final class BackupCommand implements Callable<Integer> {
   private BackupManifest take(Taking taking, PrintWriter out) {
     if (taking.keep instanceof Integer keep) {
       return new BackupSeries(taking.to)
-          .add(Instant.now(), keep, folder -> takeAndList(taking, folder, out), out::println);
+          .add(Instant.now(), keep, folder -> takeWithNotes(taking, folder, out), out::println);
     }
     BackupFolder folder = new BackupFolder(taking.to);
-    return takeAndList(
+    return takeWithNotes(
         taking, taking.since == null ? folder : folder.since(new BackupFolder(taking.since)), out);
   }
 
-  /** A backup is worth keeping even if its list cannot be written. */
-  private BackupManifest takeAndList(Taking taking, BackupFolder folder, PrintWriter out) {
+  /** Adds what a restore must know besides the actors. A backup is worth keeping without that. */
+  private BackupManifest takeWithNotes(Taking taking, BackupFolder folder, PrintWriter out) {
+    NodeConfig node =
+        taking.source.entrance instanceof ClusterConnection entrance
+            ? entrance.node()
+            : ConfigFile.read(taking.source.stopped.getFirst());
     BackupManifest manifest = take(taking, folder, out);
+    if (node.security() instanceof SecurityConfig security) {
+      SubjectPrefixFile.checkAndNote(folder.path(), security.issuers());
+    }
     try {
       erasures.listFor(folder, manifest.topology().family()).addFrom(folder);
     } catch (RecoveryFailed e) {

@@ -40,7 +40,7 @@ final class ClusterConnection {
 
   /** Runs a job, which is given the cluster's name and an envoy, on the envoy's loop. */
   <T> T run(BiFunction<String, RecoveryClient, CompletableFuture<T>> job) {
-    NodeConfig node = ConfigFile.read(configFile(""));
+    NodeConfig node = node();
     return run(node, (_, envoy) -> job.apply(node.cluster(), envoy));
   }
 
@@ -55,6 +55,11 @@ final class ClusterConnection {
     RegionFence fence =
         dir == null ? new CommandFence(node.cluster(), node.fence()) : this::killLocalNodes;
     return run(node, (loop, envoy) -> job.start(loop, envoy, fence));
+  }
+
+  /** The configuration of the node as which it dials. */
+  NodeConfig node() {
+    return ConfigFile.read(configFile(""));
   }
 
   /** This cluster's fence, for the machines of another. */

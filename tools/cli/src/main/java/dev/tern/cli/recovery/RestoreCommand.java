@@ -1,5 +1,10 @@
 package dev.tern.cli.recovery;
 
+import dev.tern.server.config.SecurityConfig;
+import java.io.IOException;
+import dev.tern.server.config.NodeConfig;
+import dev.tern.server.config.BadConfig;
+import dev.tern.server.security.SubjectPrefixFile;
 import java.util.HexFormat;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Mixin;
@@ -160,6 +165,7 @@ public final class RestoreCommand implements Runnable {
       Set<String> givenUp,
       UnaryOperator<Restore> choices,
       PrintWriter out) {
+    sources.forEach(it -> requireSameSubjects(entrance.node(), it.folder().path()));
     Restore.Tally tally =
         entrance.run(
             (cluster, envoy) -> {
@@ -177,5 +183,16 @@ public final class RestoreCommand implements Runnable {
         tally.restored(), tally.kept(), tally.emptied());
     out.println(
         "Run 'tern letters list' in a minute. Any letter or reminder of the cause 'restored' may have had its turn, or is a part of a trade that failed when it was run again. It waits for you to retry or drop it.");
+  }
+
+  /** Actors' keys are made of subjects, and new nodes know nothing of the old ones' issuers. */
+  private static void requireSameSubjects(NodeConfig node, Path backup) {
+    try {
+      if (node.security() instanceof SecurityConfig security) {
+        SubjectPrefixFile.checkRestore(backup, security.issuers());
+      }
+    } catch (BadConfig | IOException e) {
+      throw new RecoveryFailed(backup + ": " + e.getMessage() + ". Nothing was changed.", e);
+    }
   }
 }
