@@ -36,3 +36,24 @@ A standby gets the ticket with the region's log, and does the same. It also comp
 A spare has no shards, and so never sees a ticket. It is asked last, with the position that the region's own replicas had reached, and compacts once it has let go of the entries up to there.
 
 With 200 actors of 4 MB on three nodes, one actor's text was in six files, and in none after 6 s.
+
+## Restores
+
+An erasure used to be compared with each state, by lineage and version, because an operator could put an erased actor back. Each backup was told by itself, and a restore guessed from
+neighbouring folders which clusters were kin. Two fixes of that were undone: versions mean nothing between siblings, and a rehearsal leaves the same files as a successor.
+
+Both needs are gone. An erasure is final, so nothing is compared. Kinship is a family id that each restore inherits, unless it says that it is a rehearsal.
+
+| where the list could be | verdict |
+| --- | --- |
+| In each backup | A copy of one is never told, and nothing shows that it lacks anything. |
+| Only in the cluster | It is lost with the cluster, which is when it is needed. |
+| **One file for the family, beside the backups** | A missing list can be noticed, and refused. It is rewritten whole under a lock, at about 40 bytes an actor, which needs no care for a torn end. |
+
+In a [whole backup](restore-as-power-cut.md), an erased actor's rows are replaced before they are sent, so its data reaches no new disk. To delete it once the cluster runs would have
+let its unfinished letters and trades end, but would have written the data again, and shown it to any early caller.
+
+A state that has the very record of an erasure beside it is left alone. It is the deletion, or one that an earlier release let an operator put back.
+
+A final erasure bars the key, so `context.clear()` was added for keys that must come back. A cleared state is a mark like that of a deletion, which stands for an object that is yet to be made.
+To reset the fields in place would have been simpler, but `@OnCreate` would then run at the closing or never, and `@Expires` would in time delete the key for good.

@@ -1,6 +1,6 @@
 # O3007. A leave dropped the records of erasures
 
-**Partly fixed.** A new cluster does not take over the records of the one that it was restored from. `RestoredErasuresTest#orOfAClusterThatCameAfterThem` is expected to fail.
+**Fixed.**
 
 **Tried** To have a restore store every erasure that it had heard of. A test of that from outside had a sibling cluster's erasure delete an actor that was created later (R3102), since versions mean nothing between siblings. It was undone.
 
@@ -10,6 +10,6 @@
 
 **Cause** Only the regions of that time had the record. A new cluster lost it too.
 
-**Fix** A leaver bequeaths its records.
+**Fix** A leaver bequeaths its records, and a new cluster stores every erasure of its family. It also keeps each such actor deleted, so none is created later under that key.
 
-**Test** `RestoredErasuresTest#soDoesOneOfARegionThatCameAfterAllWhichKnew`.
+**Test** `RestoredErasuresTest#aRegionThatCameAfterAllWhichKnewCanWriteTheListAnew` and `#soCanAClusterThatCameAfterThem`.

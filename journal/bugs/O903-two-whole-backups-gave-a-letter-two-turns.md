@@ -9,7 +9,7 @@
 **Cause** Delivering a letter does not raise its sender's version, and a tie went to the backup with the later date. So the sender came from the older backup with its letter unsent, and the receiver from the newer.
 The same tie decided over remembered rejections, holds, tasks and a stopped region's tentative updates.
 
-**Fix** A restore reads no date. `StoreProgress` orders two readings by the sums of their generations and versions, and then by the shards' own clocks, which count only the time that they have run.
+**Fix** The operator now names the newer backup, and a whole one replaces all before it ([O160](O160-a-restore-chose-a-history-that-was-given-up.md)). At first a restore ordered two readings by the sums of their generations and versions, and then by the shards' own clocks, which count only the time that they have run.
 Complete backups that go into a new cluster are put in one order for all shards. Two that ran at once may each be the later in some shards, but both held the letters, so none passed between them.
 Other backups are ordered shard by shard, and their letters are doubted as before. An actor that only a backup from before a loss or a promotion holds now doubts its letters too.
 

@@ -1,6 +1,6 @@
 # R2101. The key of an erased actor could be used again after a restore
 
-**Partly fixed.**
+**Fixed.**
 
 **Found by** A test of recent fixes from outside.
 
@@ -8,10 +8,6 @@
 
 **Cause** The restore looked for an erasure only beside a state from a backup.
 
-**Fix** It also installs a deleted actor where a survivor or a backup has only a trail or a copy.
+**Fix** It installs a deleted actor for every erasure that it knows of, unless a survivor has the actor. A survivor reports even an actor that has never moved, if that is erased. The records are read from the checksummed rows and from the list.
 
-**Left** An actor of which they have nothing but the erasure. That record does not say in which region it lived. Also, a backup's manifest does not list the `erased-*` files, so a missing one goes unnoticed.
-
-**Test** `RestoredErasuresTest#oneThatASurvivorKnowsStaysDeletedThoughNoBackupHasIt`.
-
-**Test of what is left** `RestoredErasuresTest#soDoesOneOfWhichTheyKnowOnlyTheErasure` is expected to fail.
+**Test** `RestoredErasuresTest#soTheyDoThoughNoBackupHasThemAndOfOneTheyKnowOnlyTheErasure`, `#oneThatWasErasedInASurvivorGetsNoSecondHome` and `#theListKeepsThemOutOfANewClusterWithOneThatNoBackupHas`.

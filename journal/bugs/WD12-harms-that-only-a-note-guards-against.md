@@ -10,8 +10,10 @@
 
 `restore-actor` now refuses an actor that has traded since, and names its last partner (`RestoredTradesTest#oneActorIsTakenBackPastATradeOnlyAtTheOperatorsWord`). A restore asks before it uses a backup of over a week (`RestoreQuestionsTest`).
 
-**Left** Putting one actor forward again, after both sides of a trade were put back, asks nothing. For the undated key, see [K16](K16-a-held-attempt-is-applied-again.md).
+It also refuses to put an actor forward again, once it has been put back past a trade, since its partner may have been too. An outcome that is kept for a week marks that.
+
+**Left** For the undated key, see [K16](K16-a-held-attempt-is-applied-again.md).
 
 **Test** `LoginKeysTest#aNodeKnowsWhenItsCertificateExpires`.
 
-**Test of what is left** The undated key has K16's case, `HeldAttemptTest#norIsAnHttpRequestThatBearsNoDate`, which is expected to fail. The last assertion of the case in `RestoredTradesTest` shows an actor being put forward with no question.
+**Test of what is left** The undated key has K16's case, `HeldAttemptTest#norIsAnHttpRequestThatBearsNoDate`, which is expected to fail.

@@ -1,15 +1,15 @@
 package dev.tern.recovery;
 
-import java.util.Optional;
-import java.util.function.Consumer;
-import java.util.Collections;
-import java.util.concurrent.CompletableFuture;
-import java.util.List;
 import dev.tern.core.directory.Topology;
+import dev.tern.recovery.Restore.Tally;
 import java.time.Instant;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import dev.tern.recovery.Restore.Tally;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /**
  * One attempt to recover the lost regions actor by actor, from whatever backups there are. No actor

@@ -1,8 +1,7 @@
 package dev.tern.recovery;
 
-import java.util.stream.IntStream;
 import static dev.tern.recovery.Checksums.digest;
-import dev.tern.core.store.StoredShard;
+
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.Formats;
@@ -10,15 +9,11 @@ import dev.tern.core.Limits;
 import dev.tern.core.data.Erasure;
 import dev.tern.core.store.StoredShard;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
-import java.util.Arrays;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -250,5 +245,4 @@ public record BackupFolder(Path path, BackupFiles files, @Nullable BackupReader 
   private static String baseOf(int shard) {
     return "base-" + nameOf(shard);
   }
-
 }

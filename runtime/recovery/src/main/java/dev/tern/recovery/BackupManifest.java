@@ -1,12 +1,12 @@
 package dev.tern.recovery;
 
-import dev.tern.core.directory.Standby;
 import static java.util.Objects.requireNonNull;
 
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
 import dev.tern.core.Limits;
+import dev.tern.core.directory.Standby;
 import dev.tern.core.directory.Topology;
 import java.time.Instant;
 import java.util.HexFormat;

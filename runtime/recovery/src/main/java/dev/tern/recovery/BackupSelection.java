@@ -1,17 +1,12 @@
 package dev.tern.recovery;
 
-import java.time.Instant;
-import static java.util.Objects.requireNonNull;
-
-import dev.tern.core.Limits;
 import dev.tern.core.directory.Topology;
 import dev.tern.recovery.Restore.Source;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -53,7 +48,9 @@ final class BackupSelection {
     return used;
   }
 
-  /** When the latest backup of a region began. Stopped disks may be of any age, and do not count. */
+  /**
+   * When the latest backup of a region began. Stopped disks may be of any age, and do not count.
+   */
   Optional<Instant> latestStart(Topology.Region region) {
     return used.stream()
         .map(Source::manifest)

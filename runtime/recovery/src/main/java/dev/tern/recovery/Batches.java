@@ -1,11 +1,13 @@
 package dev.tern.recovery;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import java.util.function.Function;
+
 import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.ToIntFunction;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.ToIntFunction;
+
 /** Sends much in parts of a bounded size, one after another. */
 final class Batches {
   private Batches() {}
@@ -32,5 +34,4 @@ final class Batches {
     }
     return batches;
   }
-
 }

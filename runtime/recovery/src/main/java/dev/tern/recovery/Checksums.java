@@ -1,13 +1,13 @@
 package dev.tern.recovery;
 
-import java.util.Optional;
-import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
-import java.util.HexFormat;
-import dev.tern.api.spi.Output;
 import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
+import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.Optional;
 
 /** The SHA-256 of a backup's files. One that no other vouches for begins with that of the rest. */
 final class Checksums {

@@ -1,21 +1,22 @@
 package dev.tern.recovery;
 
 import static java.util.Objects.requireNonNull;
-import dev.tern.core.store.Store;
-import java.util.function.Consumer;
-import java.util.ArrayList;
-import dev.tern.core.store.StoredShard;
-import java.util.concurrent.CompletableFuture;
+
 import dev.tern.core.ActorId;
-import java.util.List;
-import dev.tern.core.directory.Topology;
-import dev.tern.core.recovery.RecoveryRequest;
-import java.util.Comparator;
 import dev.tern.core.Check;
+import dev.tern.core.directory.Topology;
 import dev.tern.core.directory.Topology.Region;
 import dev.tern.core.directory.Topology.Standing;
+import dev.tern.core.recovery.RecoveryRequest;
+import dev.tern.core.store.Store;
+import dev.tern.core.store.StoredShard;
 import dev.tern.recovery.Restore.Source;
 import dev.tern.recovery.Restore.Tally;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /**
@@ -134,7 +135,11 @@ final class CutRestore {
         Math.max(latest.version(), then.version()) + 1,
         List.copyOf(regions),
         latest.schemas(),
-        latest.ancestry().withWaiting(List.of()).withPromotions(then.promotions() + 1).withFloorAtLeast(then.floor()));
+        latest
+            .ancestry()
+            .withWaiting(List.of())
+            .withPromotions(then.promotions() + 1)
+            .withFloorAtLeast(then.floor()));
   }
 
   /** It gets another token, so that no backup of the old cluster passes for one of this. */
@@ -155,7 +160,12 @@ final class CutRestore {
                     "give the directory the names of",
                     SHARDS_ASKED_AT_ONCE,
                     shard ->
-                        envoy.ask(requireNonNull(started.region(heir.id())), shard, new RecoveryRequest.CheckNames()).thenAccept(_ -> {}),
+                        envoy
+                            .ask(
+                                requireNonNull(started.region(heir.id())),
+                                shard,
+                                new RecoveryRequest.CheckNames())
+                            .thenAccept(_ -> {}),
                     _ -> {}));
   }
 }

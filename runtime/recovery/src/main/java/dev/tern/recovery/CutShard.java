@@ -1,30 +1,31 @@
 package dev.tern.recovery;
 
 import static java.util.Objects.requireNonNull;
-import java.util.stream.Collectors;
-import dev.tern.core.store.Store;
-import java.util.Arrays;
-import java.util.ArrayList;
-import dev.tern.core.ownership.OwnershipHeader;
+
 import dev.tern.api.spi.Output;
-import dev.tern.core.standby.StandbyGroup;
-import dev.tern.core.directory.Location;
-import dev.tern.core.store.StoredShard;
-import java.util.Map;
-import dev.tern.core.data.Erasure;
 import dev.tern.core.ActorId;
-import java.util.TreeMap;
-import dev.tern.core.recovery.LocationReport;
-import java.util.List;
-import java.util.HashMap;
-import dev.tern.core.state.LiveState;
-import dev.tern.core.shard.StoreKeys;
-import java.util.Set;
-import java.util.LinkedHashMap;
-import dev.tern.core.state.StoredState;
-import java.util.stream.Stream;
+import dev.tern.core.data.Erasure;
+import dev.tern.core.directory.Location;
+import dev.tern.core.ownership.OwnershipHeader;
 import dev.tern.core.ownership.OwnershipHeader.Standing;
+import dev.tern.core.recovery.LocationReport;
+import dev.tern.core.shard.StoreKeys;
+import dev.tern.core.standby.StandbyGroup;
+import dev.tern.core.state.LiveState;
+import dev.tern.core.state.StoredState;
+import dev.tern.core.store.Store;
+import dev.tern.core.store.StoredShard;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** One shard in every region of a whole backup, as a new cluster is to start on it. */
 final class CutShard {

@@ -1,21 +1,22 @@
 package dev.tern.recovery;
 
-import java.util.function.Consumer;
-import java.util.ArrayList;
-import dev.tern.api.spi.Output;
 import dev.tern.api.spi.Input;
-import java.nio.file.Path;
-import dev.tern.core.data.Erasure;
-import java.util.Collection;
-import java.util.List;
-import java.nio.channels.FileChannel;
-import java.io.File;
-import java.nio.file.Files;
-import java.nio.file.StandardOpenOption;
+import dev.tern.api.spi.Output;
 import dev.tern.core.Limits;
-import java.util.HexFormat;
-import java.util.stream.Stream;
+import dev.tern.core.data.Erasure;
+import java.io.File;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
 /**
  * Every actor that a family of clusters has erased, in one file. It lies beside the backups and not
  * in one, because each of them lacks the erasures that came after it. It only grows.

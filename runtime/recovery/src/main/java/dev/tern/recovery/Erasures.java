@@ -1,27 +1,16 @@
 package dev.tern.recovery;
 
-import java.util.Optional;
-import dev.tern.core.store.Store;
-import java.util.LinkedHashMap;
-import dev.tern.core.shard.StoreKeys;
-import static java.util.Objects.requireNonNull;
-
 import dev.tern.core.ActorId;
-import dev.tern.core.Limits;
 import dev.tern.core.data.Erasure;
-import dev.tern.core.data.Lineage;
-import dev.tern.core.directory.Topology;
-import java.time.Instant;
-import java.util.Comparator;
+import dev.tern.core.shard.StoreKeys;
+import dev.tern.core.store.Store;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
-import java.util.function.Consumer;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /** The erasures that a restore has heard of. */
 final class Erasures {

@@ -1,28 +1,22 @@
 package dev.tern.recovery;
 
-import java.util.LinkedHashSet;
-import dev.tern.core.directory.Ancestry;
-import java.util.function.Predicate;
-import java.util.function.BiFunction;
 import dev.tern.core.Limits;
+import dev.tern.core.directory.Ancestry;
 import dev.tern.core.directory.RestoreAttempt;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.schema.SchemaHistory;
-import dev.tern.core.shard.StoredOutcome;
-import java.nio.file.Path;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -217,7 +211,9 @@ public final class Restore {
     if (!acceptsLoss) {
       checks.requireNoLoss(
           Instant.ofEpochMilli(envoy.loop().wallMs()),
-          exact.isEmpty() ? whole.flatMap(it -> stuckTasks(topology, it)).stream().toList() : List.of());
+          exact.isEmpty()
+              ? whole.flatMap(it -> stuckTasks(topology, it)).stream().toList()
+              : List.of());
     }
     long version = topology.version() + 1;
     SchemaHistory schemas = checks.withBackedUpSchemas();

@@ -1,20 +1,19 @@
 package dev.tern.recovery;
 
-import java.util.Optional;
-import java.util.ArrayList;
-import java.nio.file.Path;
-import java.util.Collections;
-import java.time.Duration;
-import java.util.List;
-import dev.tern.core.directory.Topology;
-import dev.tern.core.shard.StoredOutcome;
-import dev.tern.core.schema.SchemaHistory;
-import java.time.Instant;
-import java.util.Set;
-import java.util.Comparator;
 import dev.tern.core.directory.RestoreAttempt;
-import java.util.stream.Stream;
+import dev.tern.core.directory.Topology;
+import dev.tern.core.schema.SchemaHistory;
+import dev.tern.core.shard.StoredOutcome;
 import dev.tern.recovery.Restore.Source;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /** The reasons for which a restore is refused before it changes anything. */
 final class RestoreChecks {
@@ -158,9 +157,7 @@ final class RestoreChecks {
 
   /** The clocks decide only whether the operator is asked. */
   private boolean outlastsTradeRecords(Topology.Region lost, Instant now) {
-    Instant oldest =
-        now
-            .minus(Duration.ofSeconds(StoredOutcome.LASTING_S));
+    Instant oldest = now.minus(Duration.ofSeconds(StoredOutcome.LASTING_S));
     return backups.latestStart(lost).filter(oldest::isAfter).isPresent();
   }
 
@@ -268,5 +265,4 @@ final class RestoreChecks {
               + " is of an earlier cluster, whose successor was restored without it and may have given its names to other actors. Leave it out.");
     }
   }
-
 }

@@ -1,7 +1,5 @@
 package dev.tern.recovery;
 
-import java.util.Set;
-import dev.tern.core.store.StoredShard;
 import static java.util.Objects.requireNonNull;
 
 import dev.tern.api.spi.Answer;
@@ -31,12 +29,12 @@ import dev.tern.core.store.Store;
 import dev.tern.core.store.StoredShard;
 import dev.tern.core.task.TaskMark;
 import dev.tern.core.trade.StoredTrades;
-import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;

@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.tern.core.ActorId;
 import dev.tern.core.copy.StoppedCopy;
 import dev.tern.core.data.Erasure;
-import dev.tern.core.data.Lineage;
 import dev.tern.core.directory.Location;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.link.ShardMessage;
@@ -29,8 +28,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Function;
-import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -333,7 +330,11 @@ final class ShardRestore {
                         it ->
                             it.kind() == LocationReport.Kind.MOVING
                                 && dossiers.containsKey(it.actor()))
-                    .forEach(it -> offer(new Relic(it, snapshot, topology, Branch.MAIN, Relic.UNKNOWN_AGE))));
+                    .forEach(
+                        it ->
+                            offer(
+                                new Relic(
+                                    it, snapshot, topology, Branch.MAIN, Relic.UNKNOWN_AGE))));
   }
 
   private void offer(Relic relic) {

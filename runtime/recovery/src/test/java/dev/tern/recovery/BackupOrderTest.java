@@ -1,19 +1,15 @@
 package dev.tern.recovery;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static dev.tern.recovery.Merchants.deal;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
-import dev.tern.core.ActorId;
 import dev.tern.testkit.trades.Merchant;
 import dev.tern.testkit.trades.MerchantRef;
-import dev.tern.testkit.trades.MerchantType;
 import dev.tern.testkit.world.SimLinks;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -1,22 +1,24 @@
 package dev.tern.recovery;
 
-import dev.tern.testkit.probe.MultiProbeRef;
-import dev.tern.testkit.probe.SingleProbeType;
-import dev.tern.testkit.probe.SingleProbeRef;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
-import dev.tern.testkit.trades.Merchant;
-import dev.tern.core.shard.HostStats;
-import dev.tern.testkit.cluster.SimNode;
-import dev.tern.api.spi.Request;
-import dev.tern.core.standby.StandbyGroup;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.tern.api.spi.Answer;
-import dev.tern.core.directory.Topology;
-import java.nio.file.Path;
-import dev.tern.testkit.world.SimLinks;
+import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
+import dev.tern.core.directory.Topology;
+import dev.tern.core.shard.HostStats;
+import dev.tern.core.standby.StandbyGroup;
+import dev.tern.testkit.cluster.SimNode;
+import dev.tern.testkit.probe.MultiProbeRef;
+import dev.tern.testkit.probe.SingleProbeRef;
+import dev.tern.testkit.probe.SingleProbeType;
+import dev.tern.testkit.trades.Merchant;
+import dev.tern.testkit.world.SimLinks;
+import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+
 /** A new cluster starts on one whole backup, as after a power cut. */
 final class CutRestoreTest {
   private static final Request ANA = SingleProbeRef.Requests.look("ana");
@@ -138,19 +140,20 @@ final class CutRestoreTest {
 
   @Test
   void aPromotedRegionComesHomeAndOneThatWasLeavingLeaves() {
-    drill.rejoin("north");
     drill.turnStandbysOn();
+    drill.rejoin("north");
     drill.confirm("west", SingleProbeRef.Requests.append("ana", 1, 0));
     drill.confirm("north", SingleProbeRef.Requests.append("bo", 2, 0));
     drill.world.runForMs(2000);
     drill.promote("west");
     drill.region("north").nodes().getFirst().requestLeave("south");
-    drill.world.runUntil(() -> drill.region("north").is(Topology.Standing.LEAVING), 10_000);
+    assertThat(
+            drill.world.runUntil(() -> drill.region("north").is(Topology.Standing.LEAVING), 10_000))
+        .isTrue();
     drill.world.runForMs(300);
     Drill next = new Drill(2, "tern-2", 4, "east", "west", "south", "north");
 
     next.restore("east", backUp("all"));
-    next.turnStandbysOn();
 
     assertThat(next.world.runUntil(() -> next.region("north").is(Topology.Standing.LEFT), 120_000))
         .isTrue();

@@ -1,20 +1,19 @@
 package dev.tern.recovery;
 
-import dev.tern.core.data.StateReader;
-import dev.tern.core.data.Erasure;
-import dev.tern.api.spi.ActorType;
-import dev.tern.core.data.ErasureStep;
-import java.time.Instant;
-import dev.tern.core.Limits;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.api.spi.TypedMethod;
 import dev.tern.core.ActorId;
+import dev.tern.core.Limits;
 import dev.tern.core.caller.CallerSettings;
+import dev.tern.core.data.Erasure;
+import dev.tern.core.data.ErasureStep;
+import dev.tern.core.data.StateReader;
 import dev.tern.core.directory.Directory;
 import dev.tern.core.directory.Standby;
 import dev.tern.core.directory.Topology;
@@ -44,6 +43,7 @@ import dev.tern.testkit.world.World;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -244,10 +244,12 @@ final class Drill {
     BackupWriter writer = BackupWriter.create(backup);
     for (int number = 0; number < Limits.SHARDS; number++) {
       int shard = number;
-      writer.write(shard, living.stream().map(it -> region(it.name()).store().stored(shard)).toList());
+      writer.write(
+          shard, living.stream().map(it -> region(it.name()).store().stored(shard)).toList());
     }
     List<Integer> ids = living.stream().map(Topology.Region::id).toList();
-    writer.finishCut(name, Instant.ofEpochMilli(envoy.loop().wallMs()), topology, ids, List.of(), List.of());
+    writer.finishCut(
+        name, Instant.ofEpochMilli(envoy.loop().wallMs()), topology, ids, List.of(), List.of());
     return backup;
   }
 

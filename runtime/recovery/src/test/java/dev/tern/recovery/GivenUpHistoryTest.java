@@ -11,11 +11,9 @@ import dev.tern.testkit.world.SimStore;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An accepted loss takes an actor's version back, so an earlier backup may hold a higher one. */
 final class GivenUpHistoryTest {

@@ -250,13 +250,16 @@ final class OneLifeTest {
   }
 
   @Test
-  void ofTwoBackupsTheLaterStateWinsWhateverTheirClocksSay() {
+  void ofTwoBackupsTheOneNamedAsNewerWinsWhateverTheirClocksSay() {
     drill.confirm("west", append("bo", 1));
     BackupFolder earlier = drill.backUp(folder.resolve("earlier"), "west");
     drill.confirm("west", append("bo", 2));
     drill.operator.stepWallClock(-3_600_000);
     BackupFolder later = drill.backUp(folder.resolve("later"), "west");
     loseWest();
+    assertThatThrownBy(() -> drill.restore("east", earlier, later))
+        .hasMessageContaining("Unless a clock was wrong");
+    drill.acceptsLoss = true;
     drill.restore("east", earlier, later);
 
     assertOneLife(drill, "bo", List.of(1L, 2L), "south", "east");

@@ -1,43 +1,41 @@
 package dev.tern.recovery;
 
-import dev.tern.testkit.trades.Merchant;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Files;
-import org.junit.jupiter.params.provider.ValueSource;
-import dev.tern.api.spi.Output;
-import dev.tern.api.spi.Answer;
-import dev.tern.core.shard.StoreKeys;
-import java.nio.file.StandardOpenOption;
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tern.api.spi.ActorType;
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Output;
 import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
 import dev.tern.core.data.ActorRow;
 import dev.tern.core.data.Erasure;
 import dev.tern.core.data.ErasureStep;
-import dev.tern.core.data.StateQuery;
-import dev.tern.core.data.StateReader;
 import dev.tern.core.directory.Topology;
+import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.state.StateRestore;
 import dev.tern.testkit.probe.MultiProbeRef;
 import dev.tern.testkit.probe.MultiProbeType;
 import dev.tern.testkit.probe.SingleProbeRef;
 import dev.tern.testkit.probe.SingleProbeType;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Ana's two actors are erased after a backup. Bo's is not. */
 final class RestoredErasuresTest {
   private static final ActorType<?> SINGLE = SingleProbeType.INSTANCE;
   private static final ActorType<?> MULTI = MultiProbeType.INSTANCE;
 
-  /** A new cluster with all of them starts on a whole backup. With fewer, it goes actor by actor. */
+  /**
+   * A new cluster with all of them starts on a whole backup. With fewer, it goes actor by actor.
+   */
   private static final String ALL = "west east south";
 
   private final Drill drill = new Drill(1, "tern", 0, ALL.split(" "));
@@ -78,7 +76,8 @@ final class RestoredErasuresTest {
     loseEast(drill).restore("west", before);
 
     ActorId cy = ActorId.of(SINGLE.id(), "cy");
-    assertThat(drill.region("west").store().peek(cy.shard(), StoreKeys.image(StoreKeys.Role.HOME, cy)))
+    assertThat(
+            drill.region("west").store().peek(cy.shard(), StoreKeys.image(StoreKeys.Role.HOME, cy)))
         .isEmpty();
     assertErased(drill, SINGLE, "cy");
   }

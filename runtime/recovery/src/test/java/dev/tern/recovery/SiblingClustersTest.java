@@ -1,13 +1,9 @@
 package dev.tern.recovery;
 
-import dev.tern.testkit.trades.Merchant;
-import dev.tern.testkit.probe.MultiProbeRef;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tern.api.spi.ActorType;
 import dev.tern.core.data.ActorRow;
-import dev.tern.core.data.ErasureStep;
 import dev.tern.core.data.KeptState;
 import dev.tern.core.data.Lineage;
 import dev.tern.core.data.StateReader;

@@ -7,8 +7,8 @@ import java.lang.annotation.RetentionPolicy;
 import java.lang.annotation.Target;
 
 /**
- * Marks a method that runs as the last part of the update or expiry that deletes or clears an actor. It may
- * take an {@link UpdateContext}, to send last letters. If it throws, the actor stays.
+ * Marks a method that runs as the last part of the update or expiry that deletes or clears an
+ * actor. It may take an {@link UpdateContext}, to send last letters. If it throws, the actor stays.
  */
 @Documented
 @Retention(RetentionPolicy.CLASS)

@@ -1,28 +1,27 @@
 package dev.tern.cli;
 
-import java.util.Optional;
-import dev.tern.recovery.ErasureList;
-import dev.tern.cli.recovery.ErasuresOption;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tern.api.spi.Input;
+import dev.tern.cli.recovery.ErasuresOption;
 import dev.tern.core.ActorId;
 import dev.tern.core.data.ActorRow;
 import dev.tern.core.data.Erasure;
 import dev.tern.local.LocalClusterException;
 import dev.tern.recovery.BackupFolder;
 import dev.tern.recovery.BackupReader;
+import dev.tern.recovery.ErasureList;
 import dev.tern.recovery.RecoveryFailed;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
@@ -89,7 +88,8 @@ final class EraseCommand implements Callable<Integer> {
       boolean done = erase(requests);
       backupFolders("Repeat the command.").forEach(folder -> search(folder, actors));
       if (listFolder().isEmpty()) {
-        say("The next backup adds them to the list of erased actors. Until then a new cluster would have them again, unless you repeat this with --backups.");
+        say(
+            "The next backup adds them to the list of erased actors. Until then a new cluster would have them again, unless you repeat this with --backups.");
       }
       if (backups == null) {
         say("Backups from before now may still hold the data. --backups names them.");

@@ -52,7 +52,9 @@ final class RestoreActorCommand implements Callable<Integer> {
   @Option(names = "--dry-run", description = "Only print the difference.")
   boolean dryRun;
 
-  @Option(names = "--undelete", description = "Bring the actor back even if it has been deleted, unless it was erased.")
+  @Option(
+      names = "--undelete",
+      description = "Bring the actor back even if it has been deleted, unless it was erased.")
   boolean undelete;
 
   @Option(

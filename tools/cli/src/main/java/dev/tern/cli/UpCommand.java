@@ -1,19 +1,17 @@
 package dev.tern.cli;
 
-import dev.tern.local.RegionSpec;
-import dev.tern.local.Geography;
-import java.util.stream.Stream;
-import java.util.stream.IntStream;
-import dev.tern.cli.recovery.RestoreOptions;
 import dev.tern.cli.project.Project;
 import dev.tern.cli.project.WatchedProject;
 import dev.tern.cli.recovery.RestoreCommand;
+import dev.tern.cli.recovery.RestoreOptions;
 import dev.tern.lanternfall.Player;
 import dev.tern.local.ClusterSpec;
 import dev.tern.local.Credentials;
+import dev.tern.local.Geography;
 import dev.tern.local.LocalCluster;
 import dev.tern.local.LocalClusterException;
 import dev.tern.local.MachineResources;
+import dev.tern.local.RegionSpec;
 import dev.tern.recovery.Restore;
 import dev.tern.server.AppScanner;
 import dev.tern.server.config.BadConfig;
@@ -27,6 +25,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -196,6 +196,7 @@ final class UpCommand extends ClusterCommand implements Runnable {
     }
     if (!sources.isEmpty()) {
       RestoreCommand.restore(cluster, sources, restoring, command.commandLine().getOut());
+      cluster.awaitStandbys();
       say("Java clients must name this cluster: " + cluster.spec().settings().get("cluster"));
     }
     StatusCommand.describe(cluster).forEach(this::say);

@@ -9,7 +9,6 @@ import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
 import dev.tern.core.data.ActorRow;
 import dev.tern.core.data.Erasure;
-import dev.tern.core.data.Lineage;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -35,8 +34,7 @@ final class EraseCommandTest {
         "/v1/admin/erasures",
         it -> {
           Files.createDirectory(backups.resolve("meanwhile"));
-          String record =
-              HexFormat.of().formatHex(new Erasure(ANA, 1, 2).toBytes());
+          String record = HexFormat.of().formatHex(new Erasure(ANA, 1, 2).toBytes());
           answer(it, "{\"done\":true,\"record\":\"%s\"}".formatted(record).getBytes(UTF_8));
         });
     node.start();

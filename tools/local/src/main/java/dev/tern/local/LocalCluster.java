@@ -99,6 +99,10 @@ public final class LocalCluster {
         });
     foundNewRegions(regions());
     awaitServing();
+    awaitStandbys();
+  }
+
+  public void awaitStandbys() {
     awaitStandbys(expectedToRun().getFirst());
   }
 

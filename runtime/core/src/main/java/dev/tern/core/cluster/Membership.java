@@ -132,8 +132,8 @@ public final class Membership extends ViewRoutes implements Cluster {
 
   /**
    * Whether this host is a member of a region that has joined, is neither draining nor isolated,
-   * and has come to serve all its shards. Shards that arrive later do not make it flicker. One whose region
-   * awaits a backup is ready for that.
+   * and has come to serve all its shards. Shards that arrive later do not make it flicker. One
+   * whose region awaits a backup is ready for that.
    */
   public boolean ready() {
     if (running != null && topology().isWaiting(self.address().region())) {

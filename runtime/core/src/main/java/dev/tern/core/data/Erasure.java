@@ -3,7 +3,6 @@ package dev.tern.core.data;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
-import java.util.Comparator;
 
 /**
  * Says that an actor has been erased, which is final. Every region keeps it, and so does a list

@@ -4,7 +4,6 @@ import dev.tern.api.Invalid;
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Output;
-import dev.tern.core.ActorId;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;

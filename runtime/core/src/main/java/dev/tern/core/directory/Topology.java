@@ -1,6 +1,5 @@
 package dev.tern.core.directory;
 
-import java.util.stream.Stream;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
@@ -10,6 +9,7 @@ import dev.tern.core.schema.SchemaHistory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

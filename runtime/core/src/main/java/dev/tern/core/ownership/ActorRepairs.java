@@ -1,23 +1,22 @@
 package dev.tern.core.ownership;
 
-import dev.tern.api.spi.Input;
-import dev.tern.core.shard.StoredOutcome;
-import dev.tern.api.spi.TradePart;
-import dev.tern.api.spi.Malformed;
-import java.util.function.Consumer;
-import dev.tern.core.data.Erasure;
-import dev.tern.core.shard.StoreKeys;
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Request;
+import dev.tern.api.spi.TradePart;
 import dev.tern.api.spi.codec.Migrations;
 import dev.tern.core.CallId;
 import dev.tern.core.call.CallDates;
 import dev.tern.core.call.CallMessage;
+import dev.tern.core.data.Erasure;
 import dev.tern.core.data.StateQuery;
 import dev.tern.core.effects.StoredLeases;
 import dev.tern.core.shard.CallAttempt;
 import dev.tern.core.shard.Shard;
+import dev.tern.core.shard.StoreKeys;
+import dev.tern.core.shard.StoredOutcome;
 import dev.tern.core.state.Effect.Reminder;
 import dev.tern.core.state.LiveState;
 import dev.tern.core.state.RecordedUpdate;
@@ -27,6 +26,7 @@ import dev.tern.core.state.StoredState;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**

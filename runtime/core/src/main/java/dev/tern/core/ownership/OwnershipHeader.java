@@ -47,7 +47,12 @@ public record OwnershipHeader(Standing standing, Location location) {
       return out.toBytes();
     }
     // No memories, no further parts, no annex and no clients.
-    return out.writeVarLong(version).writeVarLong(0).writeByte(0).writeByte(0).writeVarLong(0).toBytes();
+    return out.writeVarLong(version)
+        .writeVarLong(0)
+        .writeByte(0)
+        .writeByte(0)
+        .writeVarLong(0)
+        .toBytes();
   }
 
   /** The version of a stored actor, with which the resident's part begins. */

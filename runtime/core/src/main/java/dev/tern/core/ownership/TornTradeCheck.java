@@ -1,13 +1,12 @@
 package dev.tern.core.ownership;
 
-import dev.tern.core.CallId;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
-import dev.tern.api.spi.Malformed;
 import dev.tern.core.ActorId;
+import dev.tern.core.CallId;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.shard.StoredOutcome;

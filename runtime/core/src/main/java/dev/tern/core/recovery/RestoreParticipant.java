@@ -1,7 +1,5 @@
 package dev.tern.core.recovery;
 
-import java.util.Set;
-import java.util.HashSet;
 import static java.util.Objects.requireNonNull;
 
 import dev.tern.api.Instances;
@@ -23,7 +21,9 @@ import dev.tern.core.sequencer.Sequencer;
 import dev.tern.core.sequencer.VerdictPage;
 import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.store.Store;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -86,9 +86,7 @@ final class RestoreParticipant extends ShardReader {
                   .filter(it -> !StoreKeys.ofErasures(it.key()))
                   .map(RestoreParticipant::sighting);
           List<LocationReport> seen =
-              Stream.concat(awake.stream(), stored)
-                  .filter(this::matters)
-                  .toList();
+              Stream.concat(awake.stream(), stored).filter(this::matters).toList();
           answer.accept(new RecoveryResponse.Sightings(id, !scanned(), seen));
         });
   }
@@ -102,7 +100,10 @@ final class RestoreParticipant extends ShardReader {
             Copy.sequencerIn(stored.value()));
   }
 
-  /** An actor in its first generation was never in a lost region, unless that is where it is. One that is erased is reported all the same, or it would be installed elsewhere too. */
+  /**
+   * An actor in its first generation was never in a lost region, unless that is where it is. One
+   * that is erased is reported all the same, or it would be installed elsewhere too.
+   */
   private boolean matters(LocationReport sighting) {
     Location location = sighting.location();
     return sighting.kind() == LocationReport.Kind.COPY

@@ -1,12 +1,12 @@
 package dev.tern.core.schema;
 
-import dev.tern.api.spi.codec.Names;
 import dev.tern.api.Instances;
 import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.api.spi.codec.Migrations;
+import dev.tern.api.spi.codec.Names;
 import dev.tern.api.spi.codec.Shape;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;

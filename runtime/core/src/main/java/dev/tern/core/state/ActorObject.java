@@ -85,7 +85,10 @@ final class ActorObject {
   /** The answer to the last run in which the actor's own code threw {@link Rejected}. */
   private @Nullable Answer declined;
 
-  /** Whether the checkpoint is of version 0 or cleared, and so stands for an object that is yet to be made. */
+  /**
+   * Whether the checkpoint is of version 0 or cleared, and so stands for an object that is yet to
+   * be made.
+   */
   private boolean checkpointIsBirth;
 
   @SuppressWarnings("unchecked") // Only objects that the type itself made are passed back to it.

@@ -1,10 +1,10 @@
 package dev.tern.server.security;
 
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tern.server.config.BadConfig;
 import dev.tern.server.config.IssuerConfig;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;

@@ -1,8 +1,8 @@
 package dev.tern.testkit.cluster;
 
-import dev.tern.core.directory.Topology;
 import dev.tern.core.access.AccessRule;
 import dev.tern.core.access.VerifiedToken;
+import dev.tern.core.directory.Topology;
 import dev.tern.core.schema.Catalog;
 import dev.tern.core.shard.HostStats;
 import dev.tern.core.shard.HostThresholds;

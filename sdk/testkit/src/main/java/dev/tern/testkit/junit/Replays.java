@@ -1,6 +1,5 @@
 package dev.tern.testkit.junit;
 
-import dev.tern.api.spi.EventFloor;
 import dev.tern.api.Context;
 import dev.tern.api.Letter;
 import dev.tern.api.UpdateContext;

@@ -1,12 +1,14 @@
 package dev.tern.testkit.junit;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
-import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
-import java.util.List;
-import java.util.ArrayList;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.tern.api.Rejected;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
 /** A player closes his account, and signs up again under the same key. */
 final class ClearedActorTest {
   @TernTest(regions = "virginia", nodes = 1)
@@ -24,8 +26,7 @@ final class ClearedActorTest {
     assertThat(ana.email().join()).isEmpty();
     assertThat(ana.signUp("new").join()).as("its gold").isEqualTo(100);
     assertThatThrownBy(ana.news(1)::join).as("the old event's follower").isNotNull();
-    assertThat(GuestbookRef.of(tern.in("virginia"), "left").names().join())
-        .containsExactly("old");
+    assertThat(GuestbookRef.of(tern.in("virginia"), "left").names().join()).containsExactly("old");
   }
 
   @TernTest(regions = "virginia", nodes = 1)
@@ -42,7 +43,9 @@ final class ClearedActorTest {
     assertThat(ana.email().join()).isEqualTo("ana4");
   }
 
-  @TernTest(regions = {"virginia", "sydney"}, nodes = 1)
+  @TernTest(
+      regions = {"virginia", "sydney"},
+      nodes = 1)
   void everyCopyFollows(SimulatedTern tern) {
     var near = GuestbookRef.of(tern.in("virginia"), "r");
     var far = GuestbookRef.of(tern.in("sydney"), "r");

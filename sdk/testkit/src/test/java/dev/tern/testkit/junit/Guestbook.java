@@ -1,12 +1,13 @@
 package dev.tern.testkit.junit;
 
 import dev.tern.api.Actor;
-import dev.tern.api.Update;
 import dev.tern.api.Instances;
-import java.util.List;
-import java.util.ArrayList;
-import dev.tern.api.UpdateContext;
 import dev.tern.api.Query;
+import dev.tern.api.Update;
+import dev.tern.api.UpdateContext;
+import java.util.ArrayList;
+import java.util.List;
+
 @Actor(Instances.MULTI)
 public class Guestbook {
   private final List<String> names = new ArrayList<>();
@@ -26,4 +27,3 @@ public class Guestbook {
     return names;
   }
 }
-

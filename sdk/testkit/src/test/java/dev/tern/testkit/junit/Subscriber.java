@@ -2,16 +2,16 @@ package dev.tern.testkit.junit;
 
 import dev.tern.api.Actor;
 import dev.tern.api.EventLog;
-import dev.tern.api.Update;
-import dev.tern.api.OnCreate;
-import dev.tern.api.Instances;
-import java.time.Duration;
 import dev.tern.api.Events;
-import dev.tern.api.Rejected;
-import dev.tern.api.OnDelete;
-import dev.tern.api.UpdateContext;
 import dev.tern.api.Expires;
+import dev.tern.api.Instances;
+import dev.tern.api.OnCreate;
+import dev.tern.api.OnDelete;
 import dev.tern.api.Query;
+import dev.tern.api.Rejected;
+import dev.tern.api.Update;
+import dev.tern.api.UpdateContext;
+import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 
 @Expires(after = 10, unit = ChronoUnit.MINUTES)
@@ -65,4 +65,3 @@ public class Subscriber {
     return news.after(after);
   }
 }
-

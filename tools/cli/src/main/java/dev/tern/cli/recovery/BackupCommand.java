@@ -1,8 +1,5 @@
 package dev.tern.cli.recovery;
 
-import dev.tern.server.config.SecurityConfig;
-import dev.tern.server.security.SubjectPrefixFile;
-import picocli.CommandLine.Mixin;
 import static java.util.Objects.requireNonNull;
 
 import dev.tern.core.store.StoppedStore;
@@ -16,6 +13,8 @@ import dev.tern.recovery.StoppedBackup;
 import dev.tern.server.StoppedNodes;
 import dev.tern.server.config.ConfigFile;
 import dev.tern.server.config.NodeConfig;
+import dev.tern.server.config.SecurityConfig;
+import dev.tern.server.security.SubjectPrefixFile;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -29,6 +28,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;

@@ -1,10 +1,10 @@
 package dev.tern.cli.recovery;
 
-import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 import dev.tern.recovery.BackupFolder;
 import dev.tern.recovery.ErasureList;
 import java.nio.file.Path;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** Where the list of erased actors is. */

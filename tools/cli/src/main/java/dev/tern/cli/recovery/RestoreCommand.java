@@ -1,20 +1,15 @@
 package dev.tern.cli.recovery;
 
-import dev.tern.server.config.SecurityConfig;
-import java.io.IOException;
-import dev.tern.server.config.NodeConfig;
-import dev.tern.server.config.BadConfig;
-import dev.tern.server.security.SubjectPrefixFile;
-import java.util.HexFormat;
-import picocli.CommandLine.ParameterException;
-import picocli.CommandLine.Mixin;
 import dev.tern.local.LocalCluster;
-import dev.tern.recovery.BackupFolder;
 import dev.tern.recovery.BackupManifest;
 import dev.tern.recovery.RecoveryFailed;
 import dev.tern.recovery.RegionFence;
 import dev.tern.recovery.Restore;
-import java.io.File;
+import dev.tern.server.config.BadConfig;
+import dev.tern.server.config.NodeConfig;
+import dev.tern.server.config.SecurityConfig;
+import dev.tern.server.security.SubjectPrefixFile;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -26,11 +21,12 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
 /** {@code tern restore}. */
@@ -95,8 +91,7 @@ public final class RestoreCommand implements Runnable {
 
     @Option(
         names = "--without-fence",
-        description =
-            "Instead, say that you have stopped the old one for good.")
+        description = "Instead, say that you have stopped the old one for good.")
     boolean leave;
   }
 
@@ -108,7 +103,8 @@ public final class RestoreCommand implements Runnable {
   public void run() {
     if (old.fence && options.rehearsal) {
       throw new ParameterException(
-          command.commandLine(), "A rehearsal leaves the old cluster running. Leave one of --rehearsal and --fence-old-cluster out.");
+          command.commandLine(),
+          "A rehearsal leaves the old cluster running. Leave one of --rehearsal and --fence-old-cluster out.");
     }
     restore(
         entrance,
@@ -146,7 +142,8 @@ public final class RestoreCommand implements Runnable {
    * Restores into a local cluster, whose first region is the heir. A stopped region's disks need no
    * other backup beside them.
    */
-  public static void restore(LocalCluster cluster, List<Restore.Source> sources, RestoreOptions options, PrintWriter out) {
+  public static void restore(
+      LocalCluster cluster, List<Restore.Source> sources, RestoreOptions options, PrintWriter out) {
     ClusterConnection entrance = new ClusterConnection();
     entrance.dir = cluster.dir();
     Set<String> stopped =
@@ -154,8 +151,7 @@ public final class RestoreCommand implements Runnable {
             .map(Restore.Source::manifest)
             .flatMap(it -> it.perhapsStale().stream())
             .collect(Collectors.toSet());
-    restore(
-        entrance, sources, cluster.regions().getFirst(), stopped, options::applyTo, out);
+    restore(entrance, sources, cluster.regions().getFirst(), stopped, options::applyTo, out);
   }
 
   private static void restore(

@@ -1,10 +1,10 @@
 package dev.tern.cli.recovery;
 
-import java.util.List;
 import dev.tern.recovery.BackupFolder;
 import dev.tern.recovery.Restore;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.List;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 

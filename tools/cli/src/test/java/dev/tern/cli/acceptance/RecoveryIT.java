@@ -34,7 +34,12 @@ class RecoveryIT {
   private final Queue<Append> confirmed = new ConcurrentLinkedQueue<>();
   private final AtomicLong entries = new AtomicLong();
 
-  @TempDir Path backup;
+  private final Path backup;
+
+  /** The list of erased actors lies beside a backup. */
+  RecoveryIT(@TempDir Path backups) {
+    backup = backups.resolve("first");
+  }
 
   @Test
   void allThatWasConfirmedBeforeABackupOutlivesARegionAndThenEveryDisk() throws IOException {
@@ -77,10 +82,10 @@ class RecoveryIT {
       next.run(upFromBackup() + " --postgres " + database.url());
 
       assertHolds(next.http("virginia"), beforeBackup);
-      assertThat(next.run("backup --to " + backup.resolve("again")))
+      assertThat(next.run("backup --to " + backup.resolveSibling("again")))
           .contains("It holds " + (SINGLES.size() + MULTIS.size()) + " actors");
       next.run("fault kill virginia-1");
-      assertThat(next.backUpStopped(backup.resolve("stopped"), "virginia-1").output())
+      assertThat(next.backUpStopped(backup.resolveSibling("stopped"), "virginia-1").output())
           .contains("It holds the " + (SINGLES.size() + MULTIS.size()) + " actors");
     }
   }

@@ -407,7 +407,7 @@ final class DisasterScript {
     List<TakenBackup> given = backups.stream().filter(this::isGiven).toList();
     alwaysGiven.retainAll(given);
     List<Restore.Source> sources =
- Restore.inOrder(List.of(), given.stream().map(TakenBackup::source).toList());
+        Restore.inOrder(List.of(), given.stream().map(TakenBackup::source).toList());
     // This operator goes on with whatever backups there are.
     Set<String> givenUp = new HashSet<>(NAMES);
     topology().regions().forEach(it -> givenUp.add(it.name()));

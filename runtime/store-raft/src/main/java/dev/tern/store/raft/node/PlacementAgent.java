@@ -238,7 +238,8 @@ public final class PlacementAgent {
       Input answer = new Input(reply.body());
       spreadIndex = answer.readVarLong();
       Topology topology = Topology.read(answer);
-      group.staysHome = topology.withWaitingJoined().regions().stream().allMatch(this::takesNoMemberAway);
+      group.staysHome =
+          topology.withWaitingJoined().regions().stream().allMatch(this::takesNoMemberAway);
       GroupView view = group.view();
       if (view.spreadIndex() > spreadIndex) {
         recordSpread(group, view.spreadIndex());

@@ -52,7 +52,10 @@ public final class DirectoryPlanner {
     Check.that(!members.isEmpty(), "a plan is made for a directory with no members");
     offers.values().removeIf(heard -> nowMs - heard.atMs() > FRESH_MS);
     // A name's last incarnation is the one that counts.
-    topology.withWaitingJoined().regions().forEach(region -> standings.put(region.name(), standingOf(region)));
+    topology
+        .withWaitingJoined()
+        .regions()
+        .forEach(region -> standings.put(region.name(), standingOf(region)));
     boolean underWay =
         Set.copyOf(members).equals(Set.copyOf(plannedFrom))
             && wanted.stream()
