@@ -204,6 +204,7 @@ public final class Restore {
       throw new RecoveryFailed(
           "A restore from another backup was begun here, and some of its rows are in place. Nothing was changed. Finish it with that backup alone, or found a new cluster on empty disks.");
     }
+    long origin = checks.origin();
     if (exact.isEmpty()) {
       checks.requireCovered(givenUp);
       checks.requireSameMoment();
@@ -229,7 +230,7 @@ public final class Restore {
             topology.nextEra(),
             envoy.loop().random().nextLong(),
             given.stream().map(it -> it.manifest().id()).toList(),
-            checks.origin());
+            origin);
     return new Topology(
         version,
         LostRegions.advance(joined, it -> it.restoredBy(attempt, taker.id())),
