@@ -13,6 +13,7 @@ import dev.tern.core.data.ActorRow;
 import dev.tern.core.data.Erasure;
 import dev.tern.core.directory.Location;
 import dev.tern.core.directory.Topology;
+import dev.tern.core.host.RemainsSearch;
 import dev.tern.core.link.ShardMessage;
 import dev.tern.core.ownership.OwnershipHeader;
 import dev.tern.core.recovery.LocationReport;
@@ -150,24 +151,27 @@ final class ShardBackup {
   }
 
   boolean holdsDataOf(ActorId actor) {
-    byte[] home = StoreKeys.image(StoreKeys.Role.HOME, actor);
-    // Until then, the header of a deleted actor may have the results of its last calls.
     boolean erased = rows.containsKey(StoreKeys.erasure(actor));
     return StoreKeys.allOf(actor).stream()
         .flatMap(this::under)
-        .anyMatch(
-            it -> {
-              if (Arrays.equals(it.key(), home)) {
-                return LiveState.isIn(it.value())
-                    || (!erased && LocationReport.ofHome(it).holdsState());
-              }
-              boolean emptiedCopy =
-                  erased
-                      && rows.containsKey(StoreKeys.backedUpEpoch())
-                      && Arrays.equals(it.key(), StoreKeys.image(StoreKeys.Role.COPY, actor))
-                      && !LiveState.isIn(it.value());
-              return !emptiedCopy;
-            });
+        .anyMatch(it -> erased ? isLeftOver(it, actor) : !isPointer(it, actor));
+  }
+
+  /** Even the header of a deleted actor may have the results of its last calls. */
+  private static boolean isPointer(Store.Entry row, ActorId actor) {
+    return Arrays.equals(row.key(), StoreKeys.image(StoreKeys.Role.HOME, actor))
+        && !LiveState.isIn(row.value())
+        && !LocationReport.ofHome(row).holdsState();
+  }
+
+  /** Whether an erasure has yet to empty a row. Up to format 6, a copy's row is only its header. */
+  private boolean isLeftOver(Store.Entry row, ActorId actor) {
+    boolean whole = rows.containsKey(StoreKeys.backedUpEpoch());
+    if (Arrays.equals(row.key(), StoreKeys.image(StoreKeys.Role.HOME, actor))
+        || (whole && Arrays.equals(row.key(), StoreKeys.image(StoreKeys.Role.COPY, actor)))) {
+      return LiveState.isIn(row.value());
+    }
+    return row.key()[0] != StoreKeys.memories()[0] || RemainsSearch.holdsResult(row.value());
   }
 
   /** It changes with each step of an erasure in the shard. */

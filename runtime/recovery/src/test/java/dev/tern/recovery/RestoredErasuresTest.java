@@ -76,9 +76,8 @@ final class RestoredErasuresTest {
     loseEast(drill).restore("west", before);
 
     ActorId cy = ActorId.of(SINGLE.id(), "cy");
-    assertThat(
-            drill.region("west").store().peek(cy.shard(), StoreKeys.image(StoreKeys.Role.HOME, cy)))
-        .isEmpty();
+    assertThat(ShardBackup.of(drill.region("west").store().stored(cy.shard())).sightings())
+        .noneMatch(it -> it.actor().equals(cy) && it.holdsState());
     assertErased(drill, SINGLE, "cy");
   }
 

@@ -159,7 +159,10 @@ final class BuildGate {
   }
 
   private boolean mayPropose(Topology topology) {
-    return !proposing && chart.region() != 0 && !topology.gone(chart.region());
+    return !proposing
+        && (chart.region() != 0
+            ? !topology.gone(chart.region())
+            : !topology.ancestry().waiting().isEmpty());
   }
 
   private void refuse(String reason) {

@@ -25,7 +25,7 @@ import java.util.function.Predicate;
  * Looks for what is left of an erased actor in this region's rows, and asks the other regions.
  * Whatever a promise rests on is only reported, and goes when its own time comes.
  */
-final class RemainsSearch {
+public final class RemainsSearch {
   private static final int PAGE_BYTES = 256 << 10;
 
   private record RowKind(byte[] prefix, Predicate<byte[]> holdsData, String words) {}
@@ -109,7 +109,8 @@ final class RemainsSearch {
     shard.afterCommit(this::readNextKind);
   }
 
-  private static boolean holdsResult(byte[] stored) {
+  /** Whether a stored outcome has anything that the actor gave. */
+  public static boolean holdsResult(byte[] stored) {
     Answer answer = StoredOutcome.read(stored).answer();
     return AnswerCodec.payloadBytes(answer) > 0 && !answer.equals(LiveState.WAS_DELETED);
   }
