@@ -18,11 +18,13 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -194,9 +196,15 @@ public final class MixedSimulation {
   private void restore(StandbyCluster in, String cluster) {
     // An old site's disks are of no known age, and may be named before or after any other.
     List<Restore.Source> disks = backups.stream().filter(it -> it.manifest().stopped()).toList();
-    List<Restore.Source> others = backups.stream().filter(it -> !disks.contains(it)).toList();
+    List<Restore.Source> others =
+        backups.stream()
+            .filter(it -> !disks.contains(it))
+            .sorted(Comparator.comparing(it -> it.manifest().startedAt()))
+            .toList();
     List<Restore.Source> sources =
-        world.chance(0.5) ? Restore.inOrder(disks, others) : Restore.inOrder(List.of(), backups);
+        world.chance(0.5)
+            ? Restore.inOrder(disks, others)
+            : Restore.inOrder(List.of(), Stream.concat(others.stream(), disks.stream()).toList());
     SimRegion heir = in.any(in.sites());
     command(
         in,
