@@ -45,3 +45,16 @@ export class ResultDropped extends TernError {
     super("the call is confirmed, but its result is no longer kept; read the actor");
   }
 }
+
+/** The call has run, but another build made its result, which lacks a field. Do not make it again. */
+export class UnreadableResult extends TernError {
+  override name = "UnreadableResult";
+
+  /** @param version of the actor, which has the update. */
+  constructor(
+    field: string,
+    readonly version: number,
+  ) {
+    super(`the call has run, but its result lacks ${field}; write the types again for the actors' build`);
+  }
+}

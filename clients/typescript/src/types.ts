@@ -1,6 +1,8 @@
+import type { Shape, Structs } from "./results.js";
+
 /** A result that is saved, or was read from saved state. */
 export interface Confirmed<T> {
-  /** Reading it throws `ResultDropped` if it is no longer kept. */
+  /** Reading it throws `ResultDropped` if it is no longer kept, and `UnreadableResult` if it lacks a field. */
   result: T;
   /** How many updates the actor had applied. */
   version: number;
@@ -49,6 +51,9 @@ export interface ActorType<I extends "single" | "multi", M extends Methods> {
   name: string;
   instances: I;
   names: { [Kind in keyof Methods]: (keyof M[Kind] & string)[] };
+  /** For each method whose result holds records, the fields that it must have. */
+  results?: Record<string, Shape>;
+  structs?: Structs;
 }
 
 type Arguments<F> = F extends (...args: infer A) => unknown ? A : never;

@@ -30,23 +30,29 @@ public final class TypeScriptTypes {
   private final StructNames structs = new StructNames();
   private final StringBuilder out = new StringBuilder();
 
+  /** The entries of the table by which the client finds that a result lacks a field. */
+  private final StringBuilder table = new StringBuilder();
+
   private TypeScriptTypes() {}
 
   public static String of(Catalog catalog) {
     TypeScriptTypes writer = new TypeScriptTypes();
-    writer.out.append(
-        """
-        // Written by `tern types`. Change the actors and run it again, instead of editing this file.
-        import type * as tern from "tern-client";
-        """);
     catalog.types().forEach(writer::writeActor);
     writer.structs.defineAll(writer::writeStruct);
-    return writer.out.toString();
+    return """
+        // Written by `tern types`. Change the actors and run it again, instead of editing this file.
+        import type * as tern from "tern-client";
+
+        const TERN_STRUCTS: tern.Structs = {
+        %s};
+        %s"""
+        .formatted(writer.table, writer.out);
   }
 
   private void writeActor(ActorType<?> type) {
     StringBuilder signatures = new StringBuilder();
     StringBuilder names = new StringBuilder();
+    StringBuilder results = new StringBuilder();
     for (Kind kind : List.of(Kind.UPDATE, Kind.QUERY, Kind.TASK)) {
       List<? extends ActorMethod> methods =
           type.methods().stream().filter(it -> it.kind() == kind && !it.isInternal()).toList();
@@ -54,6 +60,9 @@ public final class TypeScriptTypes {
       signatures.append("  %s: {%s};\n".formatted(GROUPS.get(kind), methods.isEmpty() ? "" : body));
       String quoted = methods.stream().map(it -> quote(it.name())).collect(joining(", "));
       names.append("    %s: [%s],\n".formatted(GROUPS.get(kind), quoted));
+      methods.stream()
+          .filter(it -> it.result().holdsStruct())
+          .forEach(it -> results.append("    %s: %s,\n".formatted(it.name(), shape(it.result()))));
     }
     out.append(
         """
@@ -64,10 +73,17 @@ public final class TypeScriptTypes {
           instances: "%2$s",
           names: {
         %4$s  },
+          results: {
+        %5$s  },
+          structs: TERN_STRUCTS,
         };
         """
             .formatted(
-                type.name(), type.instances().name().toLowerCase(Locale.ROOT), signatures, names));
+                type.name(),
+                type.instances().name().toLowerCase(Locale.ROOT),
+                signatures,
+                names,
+                results));
   }
 
   private String signature(ActorMethod method) {
@@ -92,6 +108,12 @@ public final class TypeScriptTypes {
   }
 
   private void writeStruct(String name, Shape.Struct struct) {
+    String parts =
+        struct.fields().get().stream()
+            .map(it -> it.name() + ": " + shape(it.shape()))
+            .collect(joining(", "));
+    table.append(
+        "  %s: { %s: { %s } },\n".formatted(name, struct.isUnion() ? "variants" : "fields", parts));
     if (struct.isUnion()) {
       writeUnion(name, struct);
       return;
@@ -101,6 +123,19 @@ public final class TypeScriptTypes {
       out.append("  %s: %s;\n".formatted(field.name(), type(field.shape())));
     }
     out.append("}\n");
+  }
+
+  private String shape(Shape shape) {
+    if (!shape.holdsStruct()) {
+      return "null";
+    }
+    return switch (shape.bare()) {
+      case Shape.Struct struct -> quote(structs.of(struct));
+      case Shape.OptionalOf(Shape value) -> shape(value);
+      case Shape.MapOf(Shape key, Shape value, _) when MapKeys.of(key) == MapKeys.PAIRED ->
+          "{ pairs: [%s, %s] }".formatted(shape(key), shape(value));
+      default -> "{ each: %s }".formatted(shape(shape.arguments().getLast()));
+    };
   }
 
   private String given(Shape shape) {

@@ -1,6 +1,7 @@
 package dev.tern.api.spi;
 
 import dev.tern.api.spi.codec.Codec;
+import dev.tern.api.spi.codec.Field;
 import dev.tern.api.spi.codec.Shape;
 import dev.tern.api.spi.codec.UnknownFields;
 import java.util.List;
@@ -27,11 +28,18 @@ public record TypedMethod<R extends @Nullable Object>(
     return codec.shape();
   }
 
-  /** Decodes the result in an {@link Answer} to this method. */
+  /**
+   * Decodes the result in an {@link Answer} to this method.
+   *
+   * @throws IncompleteResult if it lacks a field, for which any value would be made up
+   */
   public R decode(byte[] result) {
     Input in = new Input(result);
     R value = codec.read(in, 0);
     in.expectEnd();
+    if (UnknownFields.lackingIn(in) instanceof Field lacking) {
+      throw new IncompleteResult(this, lacking);
+    }
     UnknownFields.carryNewer(in);
     return value;
   }

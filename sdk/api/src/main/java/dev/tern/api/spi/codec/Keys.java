@@ -17,7 +17,8 @@ final class Keys {
    * a list. Only strings, numbers and their like may be listed twice, as by a JSON caller.
    */
   static void requireAll(int written, int read, Codec<?> key) {
-    if (read < written && (holdsStruct(key.shape()) || key.loadedClasses().findAny().isPresent())) {
+    if (read < written
+        && (key.shape().holdsStruct() || key.loadedClasses().findAny().isPresent())) {
       throw merged(written, read, key.shape().describe());
     }
   }
@@ -79,10 +80,5 @@ final class Keys {
     public int hashCode() {
       return key.hashCode();
     }
-  }
-
-  private static boolean holdsStruct(Shape shape) {
-    return shape.bare() instanceof Shape.Struct
-        || shape.arguments().stream().anyMatch(Keys::holdsStruct);
   }
 }

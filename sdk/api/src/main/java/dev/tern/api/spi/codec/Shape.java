@@ -63,6 +63,11 @@ public sealed interface Shape {
     };
   }
 
+  /** Whether it is or holds a record, a class or a sealed type. */
+  default boolean holdsStruct() {
+    return bare() instanceof Struct || arguments().stream().anyMatch(Shape::holdsStruct);
+  }
+
   /** Whether the two are the same but for what they hold: both lists, say, or both structs. */
   default boolean sameKind(Shape other) {
     return bare() instanceof Enum<?>

@@ -97,15 +97,20 @@ public final class UnknownFields {
     if (in.unknownFields() instanceof UnknownFields all && all.lacking != null) {
       return;
     }
-    List<Field> needed = new ArrayList<>(((Shape.Struct) struct.shape()).fields().get());
+    List<Field> needed = new ArrayList<>(((Shape.Struct) struct.shape()).readableFields());
+    List<Field> migrated = needed.stream().filter(Field::isMigrated).toList();
     for (int left = count; left > 0; left--) {
       int tag = stored.readInt();
       if (tag == Field.LEFT_OUT.tag()) {
         needed.removeIf(Field::isOptional);
       }
-      needed.removeIf(it -> Field.idIn(it.tag()) == Field.idIn(tag));
+      needed.removeIf(it -> Field.idIn(it.tag()) == Field.idIn(tag) && !Migrations.isMark(tag));
       Field.skip(tag, stored);
     }
+    List<String> computed = new ArrayList<>();
+    migrated.forEach(it -> computed.addAll(it.targets()));
+    migrated.stream().filter(needed::contains).forEach(it -> computed.removeAll(it.targets()));
+    needed.removeIf(it -> it.isMigrated() || computed.contains(it.storedName()));
     if (!needed.isEmpty()) {
       keptWith(in).lacking = needed.getFirst();
     }
@@ -124,6 +129,11 @@ public final class UnknownFields {
         throw new IncompleteArgument(all.lacking);
       }
     }
+  }
+
+  /** The first field that this build declares, and what was read from an input lacked. */
+  public static @Nullable Field lackingIn(Input in) {
+    return in.unknownFields() instanceof UnknownFields all ? all.lacking : null;
   }
 
   /** Has the newer fields of a result that was read stay with their objects. */
