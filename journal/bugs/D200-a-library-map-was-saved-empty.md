@@ -1,5 +1,7 @@
 # D200. A library's map was confirmed, and came back empty
 
+**Fixed.**
+
 **Showed** An actor held Trove's `TIntIntHashMap`. `put 7 3` was confirmed, and `get 7` then confirmed 0.
 
 **Found by** a trial of the release, on real processes.
@@ -14,6 +16,13 @@ or `writeExternal`, a native method of its objects, and `Unsafe`. A superclass f
 
 **Cost** A studio's own class in another module, with a transient cache, is refused too, for nothing tells it from a library's. `@StoredWhole` on the actor lets it in.
 
-**Left** State in a static table, keyed by a plain field, shows no sign. Nor is a library looked at again if it is replaced by one that only adds a transient field.
-A static table of states has the same declarations as a static cache of constants, and a library has no source to tell them by. To refuse both would refuse ordinary classes, such as most that hold a currency or a unit.
-`HiddenStateTest#soIsOneWhoseStateLiesInAStaticTable` is expected to fail.
+**Second fix** State in a static table shows no sign in a class's declarations, so `StaticTables` reads its bytecode, and that of what it calls. A static collection, array or holder of one
+counts, unless it is seen to be a constant: made by `List.of` or the like, or an array that the code neither stores to nor returns. `@StoredWhole` may now be put on the class itself.
+
+| option that was not built | why not |
+| --- | --- |
+| Refuse every class without source that is no record and has no mark | It refuses every plain class of a studio's own model module, and an incremental build sees even the same module's classes without source. |
+| Refuse every class with a static field | Most classes that hold a currency or a unit have one. |
+
+It does not follow reflection, or a call to the implementation of an interface, and takes enums and records for values. A library is not looked at again if only its jar is replaced.
+The three cases of `HiddenStateTest#itIsRefused` that name a static table compiled before.

@@ -7,16 +7,17 @@ import java.lang.annotation.RetentionPolicy;
 import java.lang.annotation.Target;
 
 /**
- * On an actor, says that the plain fields of these classes hold all of their state.
+ * Says that the plain fields of a class hold all of its state. Put it on that class, or list the
+ * class on the actor that uses it.
  *
  * <p>Tern stores an object by its fields that are neither static nor transient. It refuses a class
- * that seems to keep state elsewhere, such as one from another jar that has a transient field. List
- * a class here only if you know that it recomputes whatever it does not store.
+ * that may keep state elsewhere, such as one from another jar that has a transient field or uses a
+ * static table. Mark a class only if you know that it recomputes whatever it does not store.
  */
 @Documented
-@Retention(RetentionPolicy.SOURCE)
+@Retention(RetentionPolicy.CLASS)
 @Target(ElementType.TYPE)
 public @interface StoredWhole {
-  /** The classes that declare the transient fields or the native methods. */
-  Class<?>[] value();
+  /** The classes that the compiler has named, or none for the class that is marked. */
+  Class<?>[] value() default {};
 }

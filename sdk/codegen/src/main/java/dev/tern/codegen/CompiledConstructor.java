@@ -79,16 +79,16 @@ final class CompiledConstructor {
     return !stores.isEmpty() && stores.stream().allMatch(this::isGivenFrozen);
   }
 
-  private static Optional<ClassModel> classOf(Element record, Elements elements) {
+  /** Empty if the type has a source, or its file cannot be read. */
+  static Optional<ClassModel> classOf(Element type, Elements elements) {
     try {
-      if (elements.getFileObjectOf(record) instanceof JavaFileObject file) {
+      if (elements.getFileObjectOf(type) instanceof JavaFileObject file) {
         try (InputStream in = file.openInputStream()) {
           return Optional.of(ClassFile.of().parse(in.readAllBytes()));
         }
       }
       return Optional.empty();
     } catch (IOException | IllegalArgumentException | UnsupportedOperationException unreadable) {
-      // The component is then checked between updates, like any other.
       return Optional.empty();
     }
   }
@@ -157,7 +157,7 @@ final class CompiledConstructor {
                         && labels.getOrDefault(branch.target(), -1) == at));
   }
 
-  private static String nameOf(InvokeInstruction call) {
+  static String nameOf(InvokeInstruction call) {
     return call.owner().asInternalName().replace('/', '.') + "." + call.name().stringValue();
   }
 }

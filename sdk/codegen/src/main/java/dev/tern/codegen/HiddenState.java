@@ -8,6 +8,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import javax.annotation.processing.ProcessingEnvironment;
 import javax.lang.model.element.Element;
+import javax.lang.model.element.ElementKind;
 import javax.lang.model.element.ExecutableElement;
 import javax.lang.model.element.Modifier;
 import javax.lang.model.element.TypeElement;
@@ -66,7 +67,9 @@ final class HiddenState {
 
   /** The sign in what this class itself declares, as words that follow its name. */
   Optional<String> signIn(TypeElement type) {
-    if (storedWhole.contains(type)) {
+    if (storedWhole.contains(type)
+        || (type.getAnnotation(StoredWhole.class) instanceof StoredWhole mark
+            && classesIn(mark, StoredWhole::value).isEmpty())) {
       return Optional.empty();
     }
     List<VariableElement> fields = ElementFilter.fieldsIn(type.getEnclosedElements());
@@ -89,7 +92,15 @@ final class HiddenState {
             .map(it -> "reaches memory through " + it.getSimpleName());
     Stream<String> resources =
         Stream.of("holds something that must be closed").filter(_ -> isLibrary && closes(type));
-    return Stream.of(transients, natives, offHeap, resources).flatMap(it -> it).findFirst();
+    return Stream.of(transients, natives, offHeap, resources)
+        .flatMap(it -> it)
+        .findFirst()
+        .or(
+            () ->
+                isLibrary && type.getKind() == ElementKind.CLASS
+                    ? StaticTables.usedBy(type, elements, types)
+                        .map(it -> "uses the static table " + it)
+                    : Optional.empty());
   }
 
   private boolean closes(TypeElement type) {

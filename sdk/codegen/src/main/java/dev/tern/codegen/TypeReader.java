@@ -327,7 +327,7 @@ final class TypeReader {
       if (hiddenState.signIn(owner).orElse(null) instanceof String sign) {
         blameHolder(
             "%s %s, so some of its state may not come back".formatted(owner, sign),
-            "%s. If the class only recomputes what Tern does not store, mark %s @StoredWhole(%s.class)"
+            "%s. If its plain fields hold all of its state, mark it @StoredWhole, or %s @StoredWhole(%s.class)"
                 .formatted(USE_OWN_TYPES, actor.getSimpleName(), owner.getSimpleName()));
       }
     }
@@ -461,7 +461,7 @@ final class TypeReader {
     return true;
   }
 
-  private static boolean isFromJdk(TypeElement element) {
+  static boolean isFromJdk(TypeElement element) {
     String name = element.getQualifiedName().toString();
     return Stream.of("java.", "javax.", "jdk.").anyMatch(name::startsWith);
   }

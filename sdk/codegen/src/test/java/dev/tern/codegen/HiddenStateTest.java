@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A class whose state lies outside its plain fields is refused, with the name of what holds it. */
 class HiddenStateTest {
@@ -20,6 +19,18 @@ class HiddenStateTest {
           class Dice extends Random { private static final long serialVersionUID = 1; }
           class Tuned { final float loadFactor = 1; }
           class Pooled { static final List<long[]> TABLES = new ArrayList<>(); int slot; long[] table() { return TABLES.get(slot); } }
+          class Slab { private static final long[] ALL = new long[99]; int slot; void add() { ALL[slot]++; } }
+          class Registry { static final Registry ONE = new Registry(); Map<Integer, Long> all = new HashMap<>(); static Long of(int id) { return ONE.all.get(id); } }
+          class Listed { int id; Optional<Long> gold() { return Optional.of(id).map(Registry::of); } }
+          @StoredWhole class Cached { int size; transient int[] table; }
+          enum Metal { IRON, GOLD }
+          class Unit { static final Unit COIN = new Unit(); String name = "coin"; }
+          class Price {
+            static final Price FREE = new Price(); static final int[] TIERS = {1, 5}; static final List<String> NAMES = List.of("a"); static int made;
+            static final System.Logger LOG = System.getLogger("price");
+            int tier; Metal metal; Price() { made++; }
+            String show() { LOG.getName(); return this == FREE ? NAMES.get(0) : switch (metal) { case IRON -> Unit.COIN.name; case GOLD -> "" + TIERS[tier]; }; }
+          }
           class Plain { static transient int made; int size; }
           """);
 
@@ -38,18 +49,15 @@ class HiddenStateTest {
           @Query Counts loot() { return null; }          | transient field table
           Bitmap loot;                                   | native method get
           Handle loot;                                   | must be closed
+          Pooled loot;                                   | game.Pooled uses the static table Pooled.TABLES
+          Slab loot;                                     | static table Slab.ALL
+          Listed loot;                                   | static table Registry.ONE
           Dice loot;                                     | inherits from java.util.Random
           Tuned loot;                                    | in game.Tuned, Tern cannot restore the final field loadFactor
           static class Own { transient int[] table; private void writeObject(java.io.ObjectOutputStream out) {} } Own loot; | transient field table
           """)
   void itIsRefused(String members, String reason) {
     assertThat(hero("", members).complaints()).singleElement().asString().contains(reason, "loot");
-  }
-
-  @Test
-  @ExpectedToFail("D200")
-  void soIsOneWhoseStateLiesInAStaticTable() {
-    assertThat(hero("", "Pooled loot;").complaints()).isNotEmpty();
   }
 
   @Test
@@ -66,6 +74,9 @@ class HiddenStateTest {
       textBlock =
           """
           ''                         | Plain loot;
+          ''                         | Price loot;
+          ''                         | Cached loot;
+          @StoredWhole(Pooled.class) | Pooled loot;
           ''                         | transient Counts cache;
           ''                         | static class Own { transient int sum; } Own loot;
           @StoredWhole(Counts.class) | Wrapper loot;
