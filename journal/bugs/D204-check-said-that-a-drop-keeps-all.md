@@ -1,5 +1,7 @@
 # D204. `tern check` said that a build which drops a field keeps all that is stored
 
+**Fixed.**
+
 **Showed** A build dropped `level`, which most players still held unmoved. The check said "The build keeps all that is stored".
 
 **Found by** a trial of the release, on real processes.
@@ -10,6 +12,4 @@
 
 **Test** `SchemaHistoryTest#whatABuildGivesUpIsNamedOnce`, and `BuildCheckTest#aBuildThatDropsAFieldIsFitButSaysSo`.
 
-**Left** It goes by schemas, so it cannot count the actors that still hold a value.
-
-**Test of what is left** Nothing counts the actors that still hold a value, as in [U4](U4-old-disk-and-old-jar.md). Its case `LongAbsentBuildTest#aFieldIsNotDroppedWhileAnActorHoldsAValueThatWasNeverMoved` is expected to fail.
+**Second fix** It, `tern upgrade` and the first node of the build [count the actors that still hold a value](../counting-drops.md), and refuse. `SchemaChangeIT#aFieldIsDroppedOnlyOnceNoActorHoldsAValue`.

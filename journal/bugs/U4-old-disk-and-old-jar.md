@@ -1,5 +1,7 @@
 # U4. A node that came back with an old disk and an old jar confirmed updates that were then dropped
 
+**Fixed.** A build that drops a field is refused while an actor holds a value in it: see [counting drops](../counting-drops.md).
+
 **Showed** Two releases moved `gold` to `coins` and dropped `gold`, while one node was away. It came back on its old jar, and confirmed earnings into `gold`, which the next build never read.
 
 **Cause** A note on the disk admitted the build that the node last served with, however old. Nor was a running host ever judged again.
@@ -15,9 +17,9 @@ A build that drops a field is not recorded, and so does not serve, until every r
 `aFieldIsNotDroppedWhileARegionThatIsCutOffMayStillConfirmIntoIt` and `norWhileOneHostOfAnotherRegionHasGoneBack` failed without the wait. The first is the former marked case: it now goes on
 through the release that the east had skipped, and the earning is kept.
 
-**Cost** Tern cannot see whether a value really moved. Nodes that are two schemas behind stop hosting even if the dropped field and the new one are unrelated.
+**Cost** Nodes that are two schemas behind stop hosting even if the dropped field and the new one are unrelated.
 A node on a build that drops a field waits, and says for which regions, until the last rollout is finished everywhere. Each rollout changes the topology once more for each region.
-Disk format 5 and backup format 4 hold the list of those regions, and a heartbeat has one more byte. Tern still cannot see whether the release before has visited every actor.
+Disk format 5 and backup format 4 hold the list of those regions, and a heartbeat has one more byte.
 
 **Attacked** A build was stopped only if it also lacked a field of the same class, so one whose value had moved to another actor served on. Now it is enough that it uses a dropped field and is two schemas behind, and going back to such a build is refused.
 `LongAbsentBuildTest#norOneWhoseValueHasLeftItsActor` and a case of `SchemaHistoryTest` failed before that. It costs more hosts their shards when rollouts overlap, or when a drop follows a going back. [D21](D21-old-build-with-the-same-schema.md) was left, and has been mended since.
@@ -29,4 +31,4 @@ By reading, the rewritten case is as strict about the earning as the marked one.
 
 **Found by** The reviewers of `675720e5`.
 
-**Test of what is left** `LongAbsentBuildTest#aFieldIsNotDroppedWhileAnActorHoldsAValueThatWasNeverMoved` is expected to fail.
+**Test of the count** `LongAbsentBuildTest#aFieldIsNotDroppedWhileAnActorHoldsAValueThatWasNeverMoved`, which was expected to fail before.

@@ -1,6 +1,6 @@
 # WD10. A cluster that skips a migrating build loses the old value
 
-**Partly fixed.**
+**Fixed.**
 
 **Found by** A reading of Tern's defaults and documents.
 
@@ -8,6 +8,6 @@
 
 **Fix** Step 3 of a migration now writes `@Dropped(migrated = "level")`. A cluster or backup whose schema still has that as an ordinary field refuses the build.
 
-**Left** A plain `@Dropped("level")`, as the last release's manual had it. That is also how to give a field up, so nothing tells the two apart. To refuse every build that both drops and adds a field would refuse ordinary use.
+A plain `@Dropped("level")` is [refused while any actor holds a value](../counting-drops.md). Only `discarded` gives values up.
 
-**Test** `EarlierBuildTest#aClusterCannotSkipAMigration`.
+**Test** `EarlierBuildTest#aClusterCannotSkipAMigration`, and `DroppedValuesTest#aClusterThatHasSkippedAMigrationFindsItsOldField`.

@@ -5,6 +5,7 @@ import dev.tern.api.Services;
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.codec.CompoundCodec;
 import dev.tern.core.schema.Catalog;
+import dev.tern.core.schema.ClientContract;
 import dev.tern.core.schema.Schema;
 import dev.tern.core.schema.SchemaHistory;
 import dev.tern.server.config.BadConfig;
@@ -21,6 +22,7 @@ import java.util.Enumeration;
 import java.util.List;
 import java.util.ServiceConfigurationError;
 import java.util.ServiceLoader;
+import java.util.function.Function;
 
 /** Finds the actor types and interceptors on the class path and in the configured jars. */
 public final class AppScanner {
@@ -49,9 +51,17 @@ public final class AppScanner {
   }
 
   /** What these jars store. None of their services or interceptors is started. */
-  static Schema schemaOf(List<Path> apps) {
+  public static Schema schemaOf(List<Path> apps) {
+    return describe(apps, Schema::of);
+  }
+
+  static ClientContract contractOf(List<Path> apps) {
+    return describe(apps, ClientContract::of);
+  }
+
+  private static <T> T describe(List<Path> apps, Function<List<ActorType<?>>, T> description) {
     try (URLClassLoader loader = new JarsFirst(apps)) {
-      return Schema.of(types(apps, loader));
+      return description.apply(types(apps, loader));
     } catch (ServiceConfigurationError | LinkageError | IOException e) {
       throw new BadConfig("cannot load the actors in " + apps + " (" + e + ")", e);
     }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.tern.api.spi.Input;
 import dev.tern.core.directory.Topology;
+import dev.tern.core.schema.ClientContract;
 import dev.tern.core.schema.Schema;
 import dev.tern.core.schema.SchemaHistory;
 import dev.tern.server.config.BadConfig;
@@ -20,7 +21,11 @@ public final class BuildCheck {
   private final Topology topology;
   private final SchemaHistory history;
 
-  private BuildCheck(Topology topology) {
+  /** Those of the builds that run, for which clients may have been made. */
+  private final List<ClientContract> contracts;
+
+  private BuildCheck(Topology topology, List<ClientContract> contracts) {
+    this.contracts = contracts;
     this.topology = topology;
     this.history = topology.schemas();
   }
@@ -28,15 +33,21 @@ public final class BuildCheck {
   /** As in a cluster that has only ever run these jars. */
   public static BuildCheck after(List<Path> apps) {
     return new BuildCheck(
-        new Topology(1, List.of(), SchemaHistory.NONE.with(AppScanner.schemaOf(apps))));
+        new Topology(1, List.of(), SchemaHistory.NONE.with(AppScanner.schemaOf(apps))),
+        List.of(AppScanner.contractOf(apps)));
   }
 
   /** By the newest that any of these nodes knows. Each is the body of {@code GET /v1/status}. */
   public static BuildCheck byStatus(List<byte[]> statuses) {
     Topology newest = Topology.EMPTY;
+    List<ClientContract> contracts = new ArrayList<>();
     try {
       for (byte[] status : statuses) {
-        JsonNode topology = new ObjectMapper().readTree(status).path("region").path("topology");
+        JsonNode node = new ObjectMapper().readTree(status);
+        if (node.path("clientContract").binaryValue() instanceof byte[] contract) {
+          contracts.add(new ClientContract(contract));
+        }
+        JsonNode topology = node.path("region").path("topology");
         if (topology.path("version").asLong() > newest.version()) {
           newest = outlineOf(topology);
         }
@@ -48,7 +59,7 @@ public final class BuildCheck {
       throw new BadConfig(
           "No node has said what was deployed before, so the build cannot be checked. Try again once the cluster serves.");
     }
-    return new BuildCheck(newest);
+    return new BuildCheck(newest, contracts);
   }
 
   private static Topology outlineOf(JsonNode topology) throws IOException {
@@ -72,6 +83,21 @@ public final class BuildCheck {
   /** By type, the old fields that these jars drop, and that no actor must have any more. */
   public Map<String, Set<String>> migrationsEndedBy(List<Path> apps) {
     return history.latest().migrationsEndedBy(AppScanner.schemaOf(apps));
+  }
+
+  /** By type, what these jars may drop only if no actor holds it. */
+  public Map<String, Set<String>> dropsToCount(List<Path> apps) {
+    return history.dropsToCount(AppScanner.schemaOf(apps));
+  }
+
+  /** Says what the clients of the running builds could no longer call or read. */
+  public List<String> clientsBrokenBy(List<Path> apps) {
+    ClientContract next = AppScanner.contractOf(apps);
+    return contracts.stream()
+        .flatMap(it -> it.brokenBy(next).stream())
+        .distinct()
+        .map(it -> "The build breaks old clients that " + it + ".")
+        .toList();
   }
 
   /** The tasks of which no run must be unfinished. None hold up going back, which is temporary. */

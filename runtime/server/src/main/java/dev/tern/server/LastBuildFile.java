@@ -1,8 +1,10 @@
 package dev.tern.server;
 
 import dev.tern.core.cluster.NodeBuild;
+import dev.tern.server.config.HostConfig;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
@@ -15,11 +17,13 @@ final class LastBuildFile implements NodeBuild {
   private final DataFolder folder;
   private final String last;
   private final long digest;
+  private final HostConfig.Deploy deploy;
   private final AtomicBoolean marked = new AtomicBoolean();
   private final CompletableFuture<String> refusal = new CompletableFuture<>();
 
-  LastBuildFile(DataFolder folder, long digest) {
-    this.digest = digest;
+  LastBuildFile(DataFolder folder, HostConfig config) {
+    this.digest = BuildDigest.of(config.apps());
+    this.deploy = config.deploy();
     this.folder = folder;
     try {
       this.last = folder.build().orElse("");
@@ -41,6 +45,11 @@ final class LastBuildFile implements NodeBuild {
   @Override
   public long digest() {
     return digest;
+  }
+
+  @Override
+  public Set<String> countedDrops() {
+    return deploy.countedDrops();
   }
 
   @Override

@@ -15,6 +15,7 @@ import dev.tern.core.cluster.Routes;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Address;
 import dev.tern.core.schema.Catalog;
+import dev.tern.core.schema.ClientContract;
 import dev.tern.core.schema.SchemaHistory;
 import dev.tern.server.config.NodeConfig;
 import dev.tern.store.raft.group.ReplicaHealth;
@@ -35,6 +36,7 @@ record NodeStatus(
     @Nullable Ids ids,
     List<NodeConfig.Role> roles,
     List<String> actorTypes,
+    ClientContract clientContract,
     boolean ready,
     List<String> waitingFor,
     List<String> warnings,
@@ -91,6 +93,7 @@ record NodeStatus(
             .registerModule(
                 new SimpleModule()
                     .addSerializer(Address.class, ToStringSerializer.instance)
+                    .addSerializer(ClientContract.class, new ContractAsBytes())
                     .addSerializer(SchemaHistory.class, new HistoryAsBytes()));
   }
 
@@ -102,6 +105,15 @@ record NodeStatus(
       Output out = new Output();
       history.withoutSecret().write(out);
       json.writeBinary(out.toBytes());
+    }
+  }
+
+  /** Likewise. */
+  private static final class ContractAsBytes extends JsonSerializer<ClientContract> {
+    @Override
+    public void serialize(ClientContract contract, JsonGenerator json, SerializerProvider provider)
+        throws IOException {
+      json.writeBinary(contract.toBytes());
     }
   }
 
@@ -120,6 +132,7 @@ record NodeStatus(
         Ids.of(identity),
         config.roles().stream().sorted().toList(),
         catalog.types().stream().map(ActorType::name).toList(),
+        ClientContract.of(catalog.types()),
         waitingFor.isEmpty(),
         waitingFor,
         warnings,

@@ -87,7 +87,7 @@ public final class TernNode implements AutoCloseable {
       Transport transport = guest == null ? listen(config, access, backing) : guest.transport();
       stops.push(guest == null ? transport::close : guest::close);
       untaken = null;
-      LastBuildFile build = new LastBuildFile(folder, BuildDigest.of(config.host().apps()));
+      LastBuildFile build = new LastBuildFile(folder, config.host());
       StallMonitor stalls = StallMonitor.logging(config.sight().logEveryStall());
       stops.push(stalls::close);
       stuckRuns = new StuckRuns(folder.stuckRuns(), build.digest());

@@ -11,8 +11,9 @@ import java.lang.annotation.Target;
  * constant as {@code "gold"}, and an update as {@code "payRent()"}. Keep the list for good. It
  * stops the name from being used again, which would bring old values back to life.
  *
- * <p>A dropped field is carried along unread. A letter, reminder or journaled update that names a
- * dropped update is rejected. An actor that still holds a dropped constant refuses calls.
+ * <p>A build that drops a field, a constant or a variant is refused while any actor still holds it,
+ * unless it is {@link #discarded}. A field that is zero, false, null or empty holds nothing. A
+ * letter, reminder or journaled update that names a dropped update is rejected.
  */
 @Documented
 @Retention(RetentionPolicy.CLASS)
@@ -34,4 +35,10 @@ public @interface Dropped {
    * backup that never ran that method refuses the build.
    */
   String[] migrated() default {};
+
+  /**
+   * The names that are dropped though actors still hold them. Such a field is carried along unread,
+   * and an actor that holds such a constant or variant refuses calls.
+   */
+  String[] discarded() default {};
 }

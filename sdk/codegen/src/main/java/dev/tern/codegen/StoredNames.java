@@ -31,6 +31,9 @@ final class StoredNames {
       for (String field : dropped.migrated()) {
         names.addAll(List.of(field, Migrations.noteOn(field)));
       }
+      for (String name : dropped.discarded()) {
+        names.addAll(List.of(name, Migrations.discardNoteOn(name)));
+      }
     }
     return names;
   }

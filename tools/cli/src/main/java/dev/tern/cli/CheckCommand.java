@@ -9,10 +9,9 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
-import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -25,10 +24,11 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "check",
     description =
-        "Say whether a build would lose or strand stored data, without deploying it. Exits with 1 if so.",
+        "Say whether a build would lose or strand stored data, without deploying it. Exits with 1 if so, and with 3 if it would only break old clients.",
     sortOptions = false)
 final class CheckCommand implements Callable<Integer> {
   private static final int SETTLING_S = 30;
+  private static final int BREAKS_CLIENTS = 3;
 
   interface Cluster {
     BuildCheck check() throws InterruptedException;
@@ -72,31 +72,30 @@ final class CheckCommand implements Callable<Integer> {
     BuildCheck check = check();
     List<String> findings = new ArrayList<>(check.requireFit(jars));
     requireNoWait(check, this::check, jars);
-    Map<String, Set<String>> ended = check.migrationsEndedBy(jars);
     if (against.earlier.isEmpty()) {
-      MigrateCommand.requireFinished(
-          ended, CallCommand.Where.of(against.dir, against.url), authority);
-    } else if (!ended.isEmpty()) {
-      findings.add(
-          "The build drops %s. Only a check against the cluster can tell whether every actor has been migrated."
-              .formatted(
-                  ended.values().stream()
-                      .flatMap(Set::stream)
-                      .distinct()
-                      .collect(Collectors.joining(", "))));
+      new StoredDataCheck(CallCommand.Where.of(against.dir, against.url), authority)
+          .requireUnneeded(check, jars)
+          .forEach(it -> findings.add("No actor holds " + it + "."));
+    } else {
+      Stream.of(check.migrationsEndedBy(jars), check.dropsToCount(jars))
+          .flatMap(byType -> byType.values().stream().flatMap(Set::stream))
+          .distinct()
+          .forEach(
+              it ->
+                  findings.add(
+                      "Only a check against the cluster can tell whether an actor still needs %s."
+                          .formatted(it)));
     }
-    List<String> removed = check.tasksRemovedBy(jars);
-    if (against.earlier.isEmpty()) {
-      TasksCommand.requireEnded(removed, CallCommand.Where.of(against.dir, against.url), authority);
-    }
-    for (String task : removed) {
+    for (String task : check.tasksRemovedBy(jars)) {
       findings.add(
           "The build drops the task " + task + ". A run that has not ended by then gets stuck.");
     }
     findings.forEach(out::println);
     out.println(
         findings.isEmpty() ? "The build keeps all that is stored." : "A node would admit it.");
-    return ExitCode.OK;
+    List<String> breaks = check.clientsBrokenBy(jars);
+    breaks.forEach(out::println);
+    return breaks.isEmpty() ? ExitCode.OK : BREAKS_CLIENTS;
   }
 
   /** Asks for a while, since a cluster takes some seconds to note that a rollout has ended. */

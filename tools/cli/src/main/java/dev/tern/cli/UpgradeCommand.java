@@ -7,6 +7,7 @@ import dev.tern.server.BuildCheck;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import picocli.CommandLine.Command;
@@ -46,15 +47,11 @@ final class UpgradeCommand extends ClusterCommand implements Callable<Integer> {
     BuildCheck check = cluster.rollout().check();
     check.requireFit(jars).forEach(say);
     CheckCommand.requireNoWait(check, cluster.rollout()::check, jars);
-    MigrateCommand.requireFinished(
-        check.migrationsEndedBy(jars),
-        CallCommand.Where.of(cluster.dir(), null),
-        new AuthorityOption());
-    TasksCommand.requireEnded(
-        check.tasksRemovedBy(jars),
-        CallCommand.Where.of(cluster.dir(), null),
-        new AuthorityOption());
-    cluster.rollout().stage(jars);
+    Set<String> counted =
+        new StoredDataCheck(CallCommand.Where.of(cluster.dir(), null), new AuthorityOption())
+            .requireUnneeded(check, jars);
+    check.clientsBrokenBy(jars).forEach(say);
+    cluster.rollout().stage(jars, counted);
     for (LocalNode node : chosen) {
       cluster.rollout().restart(node.name());
       say.accept(node.name() + " runs the new build.");

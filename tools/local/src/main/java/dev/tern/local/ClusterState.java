@@ -79,6 +79,9 @@ final class ClusterState {
   /** How many of its first entries are apps. The spec may already name those of the next start. */
   int appEntries;
 
+  /** What the apps drop, and no actor was found to hold before they were staged. */
+  Set<String> countedDrops = Set.of();
+
   int nextOrdinal;
   final List<Seat> seats = new ArrayList<>();
   final Map<String, Founding> foundings = new TreeMap<>();

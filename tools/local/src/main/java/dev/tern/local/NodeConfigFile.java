@@ -32,6 +32,9 @@ final class NodeConfigFile {
     settings.put("network.seeds", neighbours);
     settings.put("network.region_proxy", Ports.HOST + ":" + ports.emulatorProxy());
     settings.put("host.apps", ledger.hostedCode());
+    if (!ledger.countedDrops.isEmpty()) {
+      settings.put("host.counted_drops", List.copyOf(ledger.countedDrops));
+    }
     settings.put("host.loops", ledger.spec.region(seat.region).loops());
     settings.put(
         "store.founders",

@@ -3,6 +3,7 @@ package dev.tern.local;
 import dev.tern.server.BuildCheck;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Gives a running cluster another build of its actors, one node at a time, as an operator would.
@@ -42,9 +43,15 @@ public final class Rollout {
 
   /** Every node that starts from now on hosts these jars. Those that run keep theirs. */
   public void stage(List<Path> apps) {
+    stage(apps, Set.of());
+  }
+
+  /** The same, for jars that drop these names, which no actor has just been found to hold. */
+  public void stage(List<Path> apps, Set<String> countedDrops) {
     folder.change(
         ledger -> {
           ledger.requireUp();
+          ledger.countedDrops = countedDrops;
           launcher.replaceApps(ledger, apps.stream().map(Path::toAbsolutePath).toList());
         });
   }

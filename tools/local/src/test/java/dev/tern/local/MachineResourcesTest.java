@@ -16,7 +16,8 @@ class MachineResourcesTest {
     int heapMib = machine.heapMibForEachOf(nodes);
     int loops = machine.loopsForEachOf(nodes, heapMib);
 
-    new HostConfig(loops, 16 << 20, List.of(), 0, 0, 0, 0, 1, 10).requireFit((long) heapMib << 20);
+    new HostConfig(loops, 16 << 20, List.of(), 0, 0, 0, 0, 1, 10, HostConfig.Deploy.NONE)
+        .requireFit((long) heapMib << 20);
     assertThat(loops).isEqualTo(expectedLoops);
   }
 }

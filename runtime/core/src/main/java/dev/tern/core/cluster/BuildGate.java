@@ -1,6 +1,7 @@
 package dev.tern.core.cluster;
 
 import dev.tern.api.spi.ActorType;
+import dev.tern.core.data.DropCount;
 import dev.tern.core.directory.Directory;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Loop;
@@ -17,6 +18,7 @@ import org.slf4j.LoggerFactory;
  * that the topology does not account for. The directory installs one version at a time, so of two
  * new builds the second is judged against the first. One that drops a field also waits until every
  * region runs the last build, for a region that is cut off would go on confirming into that field.
+ * It is then refused if its {@link DropCounter} finds an actor that holds a value there.
  *
  * <p>So an older build waits while the topology says that its region runs the last one. Otherwise a
  * build that is there already needs no directory. Nor does a restart on the build that the node
@@ -39,6 +41,7 @@ final class BuildGate {
   private final Loop loop;
   private final Directory directory;
   private final ClusterView chart;
+  private final ShardHost host;
   private final Schema schema;
   private final Collection<ActorType<?>> types;
   private final NodeBuild node;
@@ -53,6 +56,7 @@ final class BuildGate {
   /** The last history to which this build could add no value. */
   private SchemaHistory completed = SchemaHistory.NONE;
 
+  private @Nullable DropCounter counter;
   private boolean proposing;
   private boolean overdue;
   private boolean valuesFailed;
@@ -61,15 +65,15 @@ final class BuildGate {
       Loop loop,
       Directory directory,
       ClusterView chart,
-      Schema schema,
-      Collection<ActorType<?>> types,
+      ShardHost host,
       NodeBuild node,
       Runnable opened) {
     this.loop = loop;
     this.directory = directory;
     this.chart = chart;
-    this.schema = schema;
-    this.types = types;
+    this.host = host;
+    this.schema = host.schema();
+    this.types = host.types();
     this.node = node;
     this.opened = opened;
     this.admitted = node.lastServed(mark());
@@ -99,7 +103,8 @@ final class BuildGate {
     if (refused() || admitted) {
       return objection;
     }
-    return awaited.isEmpty() && overdue ? AWAITING_DIRECTORY : awaited;
+    String waiting = awaited.isEmpty() && counter != null ? counter.awaited() : awaited;
+    return waiting.isEmpty() && overdue ? AWAITING_DIRECTORY : waiting;
   }
 
   BuildAge age() {
@@ -116,6 +121,7 @@ final class BuildGate {
     SchemaHistory history = next.schemas();
     return objectionOf(history).isEmpty()
             && next.obstacleToDrop(schema).isEmpty()
+            && history.dropsToCount(schema).isEmpty()
             && recordedIn(history) instanceof SchemaHistory recorded
         ? new Topology(next.version(), next.regions(), recorded, next.ancestry())
         : next;
@@ -138,6 +144,10 @@ final class BuildGate {
       return;
     }
     SchemaHistory history = topology.schemas();
+    if (counter != null && !counter.holdsFor(history)) {
+      counter.cancel();
+      counter = null;
+    }
     objection = objectionOf(history);
     if (refused()) {
       refuse(objection);
@@ -152,9 +162,23 @@ final class BuildGate {
       completeValues(topology);
     } else if (mayPropose(topology)) {
       awaited = topology.obstacleToDrop(schema);
-      if (awaited.isEmpty() && recordedIn(history) instanceof SchemaHistory recorded) {
-        propose(topology.withSchemas(recorded));
+      if (awaited.isEmpty()) {
+        countAndPropose(topology);
       }
+    }
+  }
+
+  private void countAndPropose(Topology topology) {
+    if (counter == null) {
+      counter = new DropCounter(loop, host, topology.schemas(), node.countedDrops(), this::judge);
+    }
+    if (!(counter.result() instanceof DropCount count)) {
+      return;
+    }
+    if (!count.objection().isEmpty()) {
+      refuse(count.objection());
+    } else if (recordedIn(topology.schemas()) instanceof SchemaHistory recorded) {
+      propose(topology.withSchemas(recorded));
     }
   }
 

@@ -105,8 +105,7 @@ public final class Membership extends ViewRoutes implements Cluster {
             loop,
             parts.directory(),
             chart,
-            tenant.schema(),
-            tenant.types(),
+            tenant,
             build,
             () -> holdings.apply(chart.assignment()));
     Running started =

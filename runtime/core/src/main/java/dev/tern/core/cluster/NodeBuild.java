@@ -1,5 +1,7 @@
 package dev.tern.core.cluster;
 
+import java.util.Set;
+
 /** What the process around a host remembers of its builds, and is told of the one it runs. */
 public interface NodeBuild {
   /** For a process that remembers nothing. */
@@ -13,6 +15,11 @@ public interface NodeBuild {
   /** Tells two builds apart even if they store the same schema. */
   default long digest() {
     return 0;
+  }
+
+  /** The dropped names, as in {@code Player.gold}, that the operator has found no actor to hold. */
+  default Set<String> countedDrops() {
+    return Set.of();
   }
 
   default void admitted(long mark) {}

@@ -1,9 +1,12 @@
 package dev.tern.core.cluster;
 
 import dev.tern.api.spi.ActorType;
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Request;
 import dev.tern.core.schema.Schema;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** The shards of one host, as membership directs them. */
 public interface ShardHost {
@@ -52,6 +55,11 @@ public interface ShardHost {
   /** The types of that build. */
   default Collection<ActorType<?>> types() {
     return List.of();
+  }
+
+  /** Makes a call that has one answer, which it can before it has any shard. */
+  default void call(Request request, Consumer<Answer> then) {
+    throw new UnsupportedOperationException("a host without types has nothing to call");
   }
 
   /** For how long its region is known to have served without a break, or 0. */

@@ -1,10 +1,8 @@
 package dev.tern.core.data;
 
 import dev.tern.api.spi.ActorType;
-import dev.tern.api.spi.Input;
 import dev.tern.api.spi.codec.Migrations;
 import dev.tern.api.spi.codec.Shape;
-import dev.tern.core.schema.Schema;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,8 +30,8 @@ public record MigrationStep(MigrationCount count, @Nullable String cursor, doubl
       StateReader reader, ActorType<?> type, boolean dryRun, @Nullable String cursor) {
     String from = Objects.requireNonNullElse(cursor, "");
     return reader
-        .askShard(new StateQuery(type, StateQuery.SETTLED_SCHEMA), 0, new byte[0])
-        .thenApply(it -> Schema.read(new Input(it)).stateOf(type.storedName()).orElse(type.state()))
+        .settledSchema(type)
+        .thenApply(it -> it.stateOf(type.storedName()).orElse(type.state()))
         .thenCompose(
             shape ->
                 reader

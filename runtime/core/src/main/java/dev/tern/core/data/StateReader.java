@@ -11,6 +11,7 @@ import dev.tern.core.ActorId;
 import dev.tern.core.Limits;
 import dev.tern.core.data.ScanCursor.ShardPosition;
 import dev.tern.core.schema.AddedFields;
+import dev.tern.core.schema.Schema;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -72,6 +73,12 @@ public final class StateReader {
   public CompletableFuture<AddedFields> addedFields(ActorType<?> type) {
     return ask(new StateQuery(type, StateQuery.ADDED_FIELDS).request("(added fields)", new byte[0]))
         .thenApply(result -> AddedFields.read(new Input(result)));
+  }
+
+  /** The latest schema. It is refused until every host of every region runs that. */
+  CompletableFuture<Schema> settledSchema(ActorType<?> type) {
+    return askShard(new StateQuery(type, StateQuery.SETTLED_SCHEMA), 0, new byte[0])
+        .thenApply(result -> Schema.read(new Input(result)));
   }
 
   /**

@@ -1,7 +1,9 @@
 package dev.tern.core.host;
 
 import dev.tern.api.spi.ActorType;
+import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Output;
+import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
 import dev.tern.core.budget.HostBudgets;
 import dev.tern.core.call.CallMessage;
@@ -339,6 +341,11 @@ public final class Host implements ShardHost {
   @Override
   public Collection<ActorType<?>> types() {
     return catalog.types();
+  }
+
+  @Override
+  public void call(Request request, Consumer<Answer> then) {
+    caller().callOnce(request, false, then);
   }
 
   @Override

@@ -78,6 +78,13 @@ public final class AddedFields {
     return entries.isEmpty() ? null : byType.computeIfAbsent(type, this::collectValues);
   }
 
+  /** The same for a recorded shape, by its very fields. */
+  IdentityHashMap<Field, FrozenValue> valuesIn(String type, Shape.Struct state) {
+    IdentityHashMap<Field, FrozenValue> values = new IdentityHashMap<>();
+    byField(find(type, state)).forEach((field, it) -> values.put(field, it.entry.value));
+    return values;
+  }
+
   private AddedValues collectValues(ActorType<?> type) {
     AddedValues values = new AddedValues();
     List<Found> all = find(type.storedName(), type.state());

@@ -162,12 +162,7 @@ public final class Schema {
 
   private static void write(List<StoredMethod> methods, ShapeTable shapes, Output out) {
     out.writeList(
-        methods,
-        (update, _) ->
-            out.writeString(update.name())
-                .writeList(
-                    update.parameters(),
-                    (it, _) -> shapes.write(it.shape(), out.writeString(it.name()))));
+        methods, (it, _) -> shapes.writeParameters(it.parameters(), out.writeString(it.name())));
   }
 
   /** The same for all builds that store the same, whatever their code does. */
@@ -221,9 +216,7 @@ public final class Schema {
   }
 
   private static StoredMethod readMethod(ShapeTable shapes, Input in) {
-    return new StoredMethod(
-        in.readString(),
-        in.readList(_ -> new ActorMethod.Parameter(in.readString(), shapes.read(in))));
+    return new StoredMethod(in.readString(), shapes.readParameters(in));
   }
 
   public static Schema read(Input in) {

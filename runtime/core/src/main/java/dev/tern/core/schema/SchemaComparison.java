@@ -37,6 +37,7 @@ final class SchemaComparison {
   private final List<Conflict> conflicts = new ArrayList<>();
   private final List<String> droppedConstants = new ArrayList<>();
   private final Set<String> endedMigrations = new TreeSet<>();
+  private final Set<String> dropsToCount = new TreeSet<>();
   private final Set<List<StructKey>> compared = new HashSet<>();
 
   /** Whether both schemas have all marks, so that the lack of one means something. */
@@ -63,6 +64,11 @@ final class SchemaComparison {
   /** The old fields that the recorded schema migrates, and the build has dropped. */
   Set<String> endedMigrations() {
     return endedMigrations;
+  }
+
+  /** The fields, constants and variants that the build drops, and does not say that it discards. */
+  Set<String> dropsToCount() {
+    return dropsToCount;
   }
 
   /** The tasks that the build lacks, each as {@code Type.method} by stored names. */
@@ -256,9 +262,12 @@ final class SchemaComparison {
             "This build ends a migration of %s that has not begun here".formatted(at),
             "First deploy the build that has its @MigratedFrom method, and run 'tern migrate'");
       } else if (drops(now.dropped(), field.name())) {
-        givenUp.add(
-            "the field %s, which is stored as %s. A value that no update has moved elsewhere is never read again"
-                .formatted(at, field.shape().describe()));
+        noteDrop(
+            now.name(),
+            now.dropped(),
+            field.name(),
+            "the field %s, which is stored as %s".formatted(at, field.shape().describe()),
+            "Its values are never read again");
       } else {
         conflicts.add(
             new Conflict(
@@ -266,7 +275,7 @@ final class SchemaComparison {
                     .formatted(at, field.shape().describe()),
                 (field.isMigrated()
                         ? "Keep its @MigratedFrom method until 'tern migrate' leaves none, and then mark %2$s @Dropped(migrated = \"%1$s\")"
-                        : "If you renamed it, mark the new field @RenamedFrom(\"%1$s\"). To give its values up, mark %2$s @Dropped(\"%1$s\")")
+                        : "If you renamed it, mark the new field @RenamedFrom(\"%1$s\"). Otherwise mark %2$s @Dropped(\"%1$s\"), or to give up values that actors still hold, @Dropped(discarded = \"%1$s\")")
                     .formatted(field.name(), now.name()),
                 carries && !mayShareObjects(field, old),
                 false));
@@ -353,7 +362,7 @@ final class SchemaComparison {
       stranded(
           "%s is stored as %s, and this build reads it as %s"
               .formatted(path, old.shape().describe(), now.shape().describe()),
-          "A number may be widened, as from int to long, but no other type may change. Replace it by a field of another name, and compute that in a method marked @MigratedFrom(\"%2$s\") that takes the stored type; or, to give its values up, remove it and mark %1$s @Dropped(\"%2$s\")"
+          "A number may be widened, as from int to long, but no other type may change. Replace it by a field of another name, and compute that in a method marked @MigratedFrom(\"%2$s\") that takes the stored type; or, to give its values up, remove it and mark %1$s @Dropped(discarded = \"%2$s\")"
               .formatted(now.owner(), old.name()));
     }
   }
@@ -411,9 +420,12 @@ final class SchemaComparison {
   private void missingChoice(
       String path, String kind, String name, String owner, List<String> dropped) {
     if (drops(dropped, name)) {
-      givenUp.add(
-          "the %s %s of %s. An actor that still holds it refuses calls"
-              .formatted(kind, name, path));
+      noteDrop(
+          owner,
+          dropped,
+          name,
+          "the %s %s of %s".formatted(kind, name, path),
+          "An actor that still holds it refuses calls");
       droppedConstants.add("%s may hold the %s %s, which was dropped".formatted(path, kind, name));
     } else {
       stranded(
@@ -423,10 +435,20 @@ final class SchemaComparison {
     }
   }
 
+  private void noteDrop(
+      String owner, List<String> dropped, String name, String what, String ifDiscarded) {
+    if (drops(dropped, Migrations.discardNoteOn(name))) {
+      givenUp.add(what + ". " + ifDiscarded);
+    } else {
+      givenUp.add(what + ", if no actor holds it");
+      dropsToCount.add(owner + "." + name);
+    }
+  }
+
   /** The compiler sees to it that a name which is still listed is not in use. */
   private void compareDrops(String path, String owner, List<String> old, List<String> now) {
     for (String name : old) {
-      if (!drops(now, name)) {
+      if (!drops(now, name) && !name.endsWith(Migrations.discardNoteOn(""))) {
         carried(
             "%s dropped \"%s\", of which data may remain, and this build no longer says so"
                 .formatted(path, name),

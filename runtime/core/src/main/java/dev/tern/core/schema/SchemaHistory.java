@@ -7,6 +7,9 @@ import dev.tern.core.Check;
 import dev.tern.core.schema.SchemaComparison.Conflict;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
@@ -138,6 +141,19 @@ public record SchemaHistory(
   /** Whether a build that there is no objection to would drop a field of the latest schema. */
   public boolean losesFieldTo(Schema build) {
     return with(build).conflicts(latest).anyMatch(Conflict::outdated);
+  }
+
+  /**
+   * By a type's stored name, what a build that there is no objection to may drop only if no actor
+   * holds it.
+   */
+  public Map<String, Set<String>> dropsToCount(Schema build) {
+    Map<String, Set<String>> byType = new TreeMap<>();
+    for (Schema.StoredType type : includes(build) ? List.<Schema.StoredType>of() : latest.types()) {
+      byType.put(type.name(), SchemaComparison.ofStates(type.name(), latest, build).dropsToCount());
+    }
+    byType.values().removeIf(Set::isEmpty);
+    return byType;
   }
 
   /** This history, with a region among those that are up to date, or not. */

@@ -1,5 +1,6 @@
 package dev.tern.core.schema;
 
+import dev.tern.api.spi.ActorMethod.Parameter;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
@@ -29,7 +30,8 @@ final class ShapeTable {
     OPTIONAL,
     DEQUE,
     SORTED_SET,
-    SORTED_MAP
+    SORTED_MAP,
+    NULLABLE
   }
 
   /** Generated code makes a new {@link Shape.Struct} each time, but always of the same fields. */
@@ -50,8 +52,28 @@ final class ShapeTable {
 
   private final TypeQualifiers marks;
 
+  /** Whether it has the present names and {@code @Nullable}, on which no stored byte depends. */
+  private final boolean forClients;
+
   ShapeTable(TypeQualifiers marks) {
+    this(marks, false);
+  }
+
+  private ShapeTable(TypeQualifiers marks, boolean forClients) {
     this.marks = marks;
+    this.forClients = forClients;
+  }
+
+  static ShapeTable asClientsSee() {
+    return new ShapeTable(TypeQualifiers.ALL, true);
+  }
+
+  void writeParameters(List<Parameter> parameters, Output out) {
+    out.writeList(parameters, (it, _) -> write(it.shape(), out.writeString(it.name())));
+  }
+
+  List<Parameter> readParameters(Input in) {
+    return in.readList(_ -> new Parameter(in.readString(), read(in)));
   }
 
   void write(Shape shape, Output out) {
@@ -62,7 +84,9 @@ final class ShapeTable {
       case Shape.Boxed it -> begin(Kind.BOXED, out).writeByte(it.primitive().ordinal());
       case Shape.ArrayOf it -> begin(Kind.ARRAY, out).writeByte(it.element().ordinal());
       case Shape.EnumOf it -> {
-        writeNames(it.storedNames(), begin(Kind.ENUM, out).writeString(it.name()));
+        writeNames(
+            forClients ? it.constants() : it.storedNames(),
+            begin(Kind.ENUM, out).writeString(it.name()));
         writeNames(it.dropped(), out);
       }
       case Shape.Struct it when it.isUnion() -> writeStruct(it, SEALED, begin(Kind.STRUCT, out));
@@ -78,7 +102,7 @@ final class ShapeTable {
         write(it.value(), out);
       }
       case Shape.OptionalOf it -> write(it.value(), begin(Kind.OPTIONAL, out));
-      case Shape.OrNull it -> write(it.value(), out);
+      case Shape.OrNull it -> write(it.value(), forClients ? begin(Kind.NULLABLE, out) : out);
     }
   }
 
@@ -91,15 +115,16 @@ final class ShapeTable {
     out.writeVarLong(earlier == null ? written.size() - 1 : earlier);
     if (earlier == null) {
       writeNames(struct.dropped(), out.writeString(prefix + struct.name()));
+      List<Field> fields = forClients ? struct.fields().get() : struct.readableFields();
       out.writeList(
-          struct.readableFields().stream().sorted(Comparator.comparing(Field::storedName)).toList(),
+          fields.stream().sorted(Comparator.comparing(Field::storedName)).toList(),
           (field, _) -> writeField(field, out));
     }
   }
 
   private void writeField(Field field, Output out) {
     String suffix = field.isMigrated() ? MIGRATED_TO + field.migratedTo() : "";
-    write(field.shape(), out.writeString(field.storedName() + suffix));
+    write(field.shape(), out.writeString(forClients ? field.name() : field.storedName() + suffix));
     if (marks == TypeQualifiers.INITIAL_VALUES) {
       out.writeString("");
     }
@@ -131,6 +156,7 @@ final class ShapeTable {
       case SET, SORTED_SET -> new Shape.SetOf(read(in), kind == Kind.SORTED_SET);
       case MAP, SORTED_MAP -> new Shape.MapOf(read(in), read(in), kind == Kind.SORTED_MAP);
       case OPTIONAL -> new Shape.OptionalOf(read(in));
+      case NULLABLE -> new Shape.OrNull(read(in));
     };
   }
 

@@ -2,6 +2,7 @@ package dev.tern.server.config;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 
 /**
  * The {@code [host]} table.
@@ -10,6 +11,7 @@ import java.util.List;
  * @param apps jars or class folders with actors, besides the class path
  * @param lingerNanos the least time between two rounds of a loop's sending
  * @param runLimitMs for how long one run of an actor's code may compute or block
+ * @param deploy what the operator says of the build
  */
 public record HostConfig(
     int loops,
@@ -20,7 +22,17 @@ public record HostConfig(
     long lingerNanos,
     long leaseMs,
     long leaveS,
-    long runLimitMs) {
+    long runLimitMs,
+    Deploy deploy) {
+  /**
+   * What a node cannot always find out about a new build.
+   *
+   * @param countedDrops the dropped names that no actor holds
+   */
+  public record Deploy(Set<String> countedDrops) {
+    public static final Deploy NONE = new Deploy(Set.of());
+  }
+
   /** For the node's classes, its replicas' logs and its connections. */
   private static final int NODE_MIB = 64;
 
@@ -56,7 +68,8 @@ public record HostConfig(
         // (not measured), on machines that are never suspended. See journal/reads.md.
         settings.number("host.lease_ms", 0, 0, 1000),
         settings.number("host.leave_s", 30, 1, 86_400),
-        settings.number("host.run_limit_ms", 400, 10, 3_600_000));
+        settings.number("host.run_limit_ms", 400, 10, 3_600_000),
+        new Deploy(Set.copyOf(settings.list("host.counted_drops", List.of(), ValueParsers::text))));
   }
 
   public HostConfig withMemoryBytes(long bytes) {
@@ -69,7 +82,8 @@ public record HostConfig(
         lingerNanos,
         leaseMs,
         leaveS,
-        runLimitMs);
+        runLimitMs,
+        deploy);
   }
 
   /** As many of those wanted as the heap has room for, and at least one. */

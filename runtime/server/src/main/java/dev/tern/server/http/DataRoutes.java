@@ -6,9 +6,11 @@ import dev.tern.api.InDoubt;
 import dev.tern.api.Invalid;
 import dev.tern.api.Rejected;
 import dev.tern.api.spi.ActorType;
+import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
 import dev.tern.core.data.ActorRow;
+import dev.tern.core.data.DropCountStep;
 import dev.tern.core.data.ErasureStep;
 import dev.tern.core.data.FeedBatch;
 import dev.tern.core.data.FeedRestart;
@@ -18,6 +20,7 @@ import dev.tern.core.data.Lineage;
 import dev.tern.core.data.MigrationStep;
 import dev.tern.core.data.StateReader;
 import dev.tern.core.schema.Catalog;
+import dev.tern.core.schema.Schema;
 import dev.tern.core.state.StateRestore.RefusedTrades;
 import dev.tern.server.json.StateJson;
 import java.nio.charset.StandardCharsets;
@@ -217,6 +220,28 @@ final class DataRoutes {
         () ->
             MigrationStep.take(reader, type, dryRun, target.parameters().get("cursor"))
                 .thenApplyAsync(DataRoutes::ok));
+  }
+
+  /** One step of the count that {@code tern check} makes. The body is the new build's schema. */
+  CompletableFuture<Response> countDrops(RequestTarget target, byte[] body) {
+    ActorType<?> type = typeIn(target);
+    target.allowOnly(List.of("cursor"));
+    Schema build = schemaWith(type, body);
+    String cursor = target.parameters().get("cursor");
+    return within(
+        pages,
+        () ->
+            DropCountStep.take(reader, type, build, cursor).thenApplyAsync(step -> ok(step.get())));
+  }
+
+  private static Schema schemaWith(ActorType<?> type, byte[] body) {
+    try {
+      Schema build = Schema.read(new Input(body));
+      var _ = build.stateOf(type.storedName()).orElseThrow();
+      return build;
+    } catch (RuntimeException _) {
+      throw BadRequest.malformed("the body is no schema that has this type; use 'tern check'");
+    }
   }
 
   /** Files are purged only once no row is left, and as of the first step that found that. */

@@ -177,6 +177,9 @@ final class Router {
     if (target.isUnder("admin", 2) && target.path().get(2).equals("migrations")) {
       return data.migrate(target);
     }
+    if (target.isUnder("admin", 2) && target.path().get(2).equals("drops")) {
+      return data.countDrops(target, body);
+    }
     if (target.isUnder("admin", 2) && target.path().get(2).equals("erasures")) {
       return data.erase(target, operator.operations());
     }

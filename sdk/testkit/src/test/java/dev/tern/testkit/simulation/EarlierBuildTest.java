@@ -106,13 +106,6 @@ final class EarlierBuildTest {
   }
 
   @Test
-  @ExpectedToFail("WD10")
-  void norOneThatAPlainDropEnds() {
-    assertThat(after("int level;").objection(schema("@Dropped(\"level\") :: String tier;")))
-        .isNotEmpty();
-  }
-
-  @Test
   @ExpectedToFail("D7")
   void aClassDoesNotBecomeARecordInTheUpgradeFromAReleaseWithoutMarks() {
     assertRefusedAfterUnmarked(

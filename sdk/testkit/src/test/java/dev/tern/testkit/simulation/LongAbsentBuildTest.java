@@ -41,6 +41,12 @@ final class LongAbsentBuildTest {
   private static final ActorType<?> MOVED =
       purse("@Dropped(\"gold\")", "long coins; @Update long earn() { return coins += 100; }");
 
+  /** For a cluster in which a region has one host, and so none to count for it. */
+  private static final ActorType<?> MOVED_UNCOUNTED =
+      purse(
+          "@Dropped(discarded = \"gold\")",
+          "long coins; @Update long earn() { return coins += 100; }");
+
   private static final ActorType<?> UNMOVED =
       purse("", "int gold; long coins; @Update long earn() { return coins + (gold += 100); }");
 
@@ -102,7 +108,7 @@ final class LongAbsentBuildTest {
     world.runForMs(3000);
     SimLinks.Cut apart = (from, to) -> from.region().equals("east") != to.region().equals("east");
     cluster.links().add(apart);
-    for (ActorType<?> release : List.of(MOVING, MOVED)) {
+    for (ActorType<?> release : List.of(MOVING, MOVED_UNCOUNTED)) {
       restart(release, west.nodes());
       restart(release, north.nodes());
     }
@@ -110,14 +116,14 @@ final class LongAbsentBuildTest {
     assertThat(tryToEarn(inEast, key)).isInstanceOf(Answer.Confirmed.class);
 
     cluster.links().remove(apart);
-    restart(MOVED, east.nodes());
+    restart(MOVED_UNCOUNTED, east.nodes());
     assertThat(tryToEarn(client, key)).isNotInstanceOf(Answer.Confirmed.class);
     assertThat(cluster.nodes())
         .allSatisfy(it -> assertThat(it.status().problem()).contains("drops a field", "of east."));
 
     restart(MOVING, east.nodes());
     assertThat(earn(key)).isEqualTo(200);
-    restart(MOVED, east.nodes());
+    restart(MOVED_UNCOUNTED, east.nodes());
     assertThat(earn(key)).isEqualTo(300);
     assertThat(cluster.nodes()).allMatch(SimNode::ready);
   }
@@ -147,14 +153,14 @@ final class LongAbsentBuildTest {
     restart(MOVING, cluster.nodes().stream().filter(it -> it != absent).toList());
     SimLinks.Cut apart = (from, to) -> from.region().equals("east") != to.region().equals("east");
     cluster.links().add(apart);
-    restart(MOVED, west.nodes());
-    restart(MOVED, north.nodes());
+    restart(MOVED_UNCOUNTED, west.nodes());
+    restart(MOVED_UNCOUNTED, north.nodes());
 
     restart(FIRST, List.of(absent));
     List<String> keys = Stream.generate(inEast.caller()::mintKey).limit(8).toList();
     keys.forEach(key -> assertThat(tryToEarn(inEast, key)).isInstanceOf(Answer.Confirmed.class));
     cluster.links().remove(apart);
-    restart(MOVED, east.nodes().reversed());
+    restart(MOVED_UNCOUNTED, east.nodes().reversed());
 
     assertThat(keys).extracting(this::earn).containsOnly(200L);
   }
@@ -261,18 +267,41 @@ final class LongAbsentBuildTest {
   }
 
   @Test
-  @ExpectedToFail("U4, D204")
   void aFieldIsNotDroppedWhileAnActorHoldsAValueThatWasNeverMoved() {
+    SimRegion east = cluster.start(new RegionShape("east", 1, 1, 1, 1 << 20));
+    SimClient inEast = east.connect(CallerSettings.defaults());
+    assertThat(cluster.awaitReady(20_000)).isTrue();
+    world.runForMs(3000);
+    String abroad = inEast.caller().mintKey();
+    List.of("idle", "busy", abroad).forEach(this::earn);
+    restart(MOVING, cluster.nodes());
+    earn("busy");
+    List<SimNode> first = west.nodes().subList(0, 1);
+
+    restart(MOVED, first);
+    assertThat(first.getFirst().refusal()).contains("Purse.gold, which 2 actors still hold");
+
+    assertThat(List.of("idle", abroad)).extracting(this::earn).containsOnly(200L);
+    restart(MOVED, cluster.nodes());
+    assertThat(cluster.nodes()).allMatch(SimNode::ready);
+    assertThat(List.of("idle", "busy", abroad)).extracting(this::earn).containsOnly(300L);
+  }
+
+  @Test
+  void norWhileNoHostIsLeftToCountThem() {
     assertThat(cluster.awaitReady(20_000)).isTrue();
     world.runForMs(3000);
     earn("idle");
     restart(MOVING, west.nodes());
+    west.nodes().forEach(SimNode::crash);
 
     restart(MOVED, west.nodes());
-    if (west.nodes().stream().noneMatch(SimNode::ready)) {
-      restart(MOVING, west.nodes());
-    }
+    assertThat(west.nodes())
+        .allSatisfy(it -> assertThat(it.status().problem()).contains("Purse.gold", "held up"));
 
+    restart(MOVING, west.nodes().subList(0, 1));
+    assertThat(west.nodes().getLast().refusal()).contains("1 actor still holds");
+    restart(MOVING, west.nodes().subList(1, 3));
     assertThat(earn("idle")).isEqualTo(200);
   }
 

@@ -137,7 +137,9 @@ final class NewComponentTest {
     kind = instances;
     deploy(scenario.west, NEWER);
     call(scenario.inWest, request("ana", "carve"));
-    deploy(scenario.west, OLDER.replace("record Sword", "@Dropped(\"runes\") record Sword"));
+    deploy(
+        scenario.west,
+        OLDER.replace("record Sword", "@Dropped(discarded = \"runes\") record Sword"));
 
     call(scenario.inWest, request("ana", "sharpen"));
     assertThat(read("edge")).isEqualTo(1);
@@ -157,7 +159,7 @@ final class NewComponentTest {
     client.caller().call(request("ana", "carve"), _ -> {});
     world.runForMs(5000);
     String dropped =
-        OLDER.replace("record Sword", "@Dropped(\"runes\") record Sword")
+        OLDER.replace("record Sword", "@Dropped(discarded = \"runes\") record Sword")
             + "@Update void carve() {} @Update void armAna() {}";
     cluster.deploy(new Catalog(List.of(type(dropped))));
     cluster.start(new RegionShape("east", 1, 1, 1, 1 << 20));

@@ -25,7 +25,7 @@ final class RestingCopyDropTest {
       bank("", "long coins; @Update void pay() {} @Query long balance() { return 1; }");
   private static final ActorType<?> LAST =
       bank(
-          "@Dropped(\"gold\")",
+          "@Dropped(discarded = \"gold\")",
           "long coins; @Update void pay() { coins++; } @Query long balance() { return coins; }");
 
   private final Scenario scenario = new Scenario(Wiring.DIRECT);

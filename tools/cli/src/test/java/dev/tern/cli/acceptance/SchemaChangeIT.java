@@ -54,7 +54,7 @@ class SchemaChangeIT {
           .replace("SILVER", "NOBLE")
           .replace("NOBLE }", "@RenamedFrom(\"SILVER\") NOBLE }")
           .replace("private String motto = \"save\";", "")
-          .replace("@Actor", "@Dropped(\"motto\") @Actor");
+          .replace("@Actor", "@Dropped(discarded = \"motto\") @Actor");
   private static final List<String> SAVERS = Patience.keys("Saver/s", 12);
 
   @TempDir Path folder;
@@ -107,7 +107,10 @@ class SchemaChangeIT {
       awaitBalances(http, 10_000);
 
       Path careful = compile(CAREFUL);
-      assertThat(check(careful, "--url", http.node().http())).isZero();
+      TestCluster.Outcome renames = cluster.attempt("check --app " + careful);
+      assertThat(renames.exitCode()).isEqualTo(3);
+      assertThat(renames.output())
+          .contains("A node would admit it", "old clients that do not know Tier.NOBLE");
       cluster.run("upgrade --node virginia-1 --app " + careful);
       awaitBalances(http, 10_000);
       cluster.run("upgrade --node virginia-2 --node virginia-3 --app " + careful);
@@ -150,6 +153,36 @@ class SchemaChangeIT {
   }
 
   @Test
+  void aFieldIsDroppedOnlyOnceNoActorHoldsAValue() throws IOException {
+    String clearing = "@Update public void clear() { motto = null; } private boolean due;";
+    String source = FIRST.replace("private boolean due;", clearing);
+    Path dropping =
+        compile(
+            source
+                .replace("private String motto = \"save\";", "")
+                .replace("motto = null;", "")
+                .replace("@Actor(", "@Dropped(\"motto\") @Actor("));
+    try (TestCluster cluster = new TestCluster(SchemaChangeIT.class)) {
+      cluster.run(
+          "up --regions 1 --nodes 1 --loops 1 --heap-mib 256 --app %s --base-port %d"
+              .formatted(compile(source), ClusterSpec.freeBasePort()));
+      HttpEntrance http = cluster.http("virginia").getLast();
+      SAVERS.forEach(it -> Patience.until(it, () -> http.query(it + "/endMonth"), Reply::served));
+      List<Long> pids = pids(cluster);
+
+      assertThat(check(dropping, "--url", http.node().http())).isOne();
+      assertThat(cluster.attempt("upgrade --app " + dropping).output())
+          .contains("Saver.motto, which 12 actors still hold");
+      assertThat(pids(cluster)).isEqualTo(pids);
+
+      SAVERS.forEach(it -> Patience.until(it, () -> http.query(it + "/clear"), Reply::served));
+      assertThat(check(dropping, "--url", http.node().http())).isZero();
+      cluster.run("upgrade --app " + dropping);
+      awaitBalances(http, 100);
+    }
+  }
+
+  @Test
   void aDropThatWouldWaitForARolloutStopsNoNode() throws IOException {
     Path first = compile(FIRST);
     try (TestCluster cluster = new TestCluster(SchemaChangeIT.class)) {
@@ -157,7 +190,8 @@ class SchemaChangeIT {
           "up --regions 1 --nodes 1 --loops 1 --heap-mib 256 --app %s --base-port %d"
               .formatted(first, ClusterSpec.freeBasePort()));
       cluster.run("upgrade --app " + compile(FIRST.replace("10_000", "20_000")));
-      cluster.run("check --app " + compile(CAREFUL));
+      assertThat(cluster.attempt("check --app " + compile(CAREFUL)).output())
+          .contains("A node would admit it");
       cluster.run("upgrade --app " + first);
       List<Long> pids = pids(cluster);
 

@@ -34,6 +34,11 @@ public final class Migrations {
     return dropped + " (migrated)";
   }
 
+  /** What it has beside one whose values are given up. */
+  public static String discardNoteOn(String dropped) {
+    return dropped + " (discarded)";
+  }
+
   /** What an old field is called when an operator is told of it. */
   public static String nameOf(Field old) {
     return old.owner() + "." + old.storedName();
@@ -70,7 +75,7 @@ public final class Migrations {
   }
 
   private static void walk(Shape stored, Shape declared, Input in, int depth, Set<String> due) {
-    if (!stored.sameKind(declared) || !holdsStruct(stored)) {
+    if (!stored.sameKind(declared) || !stored.holdsStruct()) {
       Signatures.skip(stored, in, depth);
     } else if (declared.bare() instanceof Shape.Struct struct) {
       walkFields(struct, in, depth, due);
@@ -110,10 +115,5 @@ public final class Migrations {
         due.addAll(within(field.shape()));
       }
     }
-  }
-
-  private static boolean holdsStruct(Shape shape) {
-    return shape instanceof Shape.Struct
-        || shape.arguments().stream().anyMatch(Migrations::holdsStruct);
   }
 }
