@@ -1,5 +1,8 @@
 package dev.tern.core.task;
 
+import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.List;
 import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Input;
@@ -14,8 +17,13 @@ import dev.tern.core.schema.Catalog;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
-/** Rewrites arguments as a build of disk format 6 wrote them, if some fields were narrower then. */
+/** Rewrites arguments as a build of disk format 6 wrote them, if some fields were narrower then, or a view that now keeps its order was sorted. */
 final class EarlierArguments {
+  /** Stands among the fields for each type of set or map. Its earlier form is {@link #SORTED}. */
+  static final Shape IN_ORDER = new Shape.SetOf(Primitive.VOID, false);
+
+  static final Shape SORTED = new Shape.SetOf(Primitive.VOID, true);
+
   private final Catalog catalog;
   private final Map<String, Shape> narrowed;
   private final Map<String, Shape> met = new LinkedHashMap<>();
@@ -70,12 +78,27 @@ final class EarlierArguments {
     switch (shape) {
       case Shape.ArrayOf(Primitive it) -> out.writeRaw(in.readRaw(size * it.widthBytes()));
       case Shape.ListOf _, Shape.SetOf _, Shape.MapOf _, Shape.OptionalOf _ -> {
+        List<byte[]> items = new ArrayList<>();
         for (int i = 0; i < size; i++) {
-          shape.arguments().forEach(it -> copy(it, in, out));
+          Output item = new Output();
+          shape.arguments().forEach(it -> copy(it, in, item));
+          items.add(item.toBytes());
         }
+        if (wasSorted(shape, items)) {
+          items.sort(Arrays::compareUnsigned);
+        }
+        items.forEach(out::writeRaw);
       }
       default -> out.writeRaw(in.readRaw(size));
     }
+  }
+
+  private boolean wasSorted(Shape shape, List<byte[]> items) {
+    if (items.size() < 2 || !(shape instanceof Shape.SetOf || shape instanceof Shape.MapOf)) {
+      return false;
+    }
+    met.putIfAbsent(shape.describe(), IN_ORDER);
+    return SORTED.equals(narrowed.get(shape.describe()));
   }
 
   /** What the struct does not declare is the mark of a dropped field, which that format lacks. */

@@ -113,6 +113,8 @@ final class EarlierFingerprints {
       case Shape.OptionalOf(Shape it) -> formsOf(it, widths).map(Shape.OptionalOf::new);
       case Shape.ListOf(Shape it, boolean isDeque) ->
           formsOf(it, widths).map(form -> new Shape.ListOf(form, isDeque));
+      case Shape.SetOf it when it.equals(EarlierArguments.IN_ORDER) ->
+          Stream.of(it, EarlierArguments.SORTED);
       case Shape.SetOf(Shape it, boolean isSorted) ->
           formsOf(it, widths).map(form -> new Shape.SetOf(form, isSorted));
       case Shape.MapOf(Shape keys, Shape values, boolean isSorted) ->

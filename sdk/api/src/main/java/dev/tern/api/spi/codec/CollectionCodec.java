@@ -61,7 +61,7 @@ public record CollectionCodec<E, C extends Collection<E>>(
     }
     Collection<E> steady = items.getClass() == loadedAs ? items : copyOf(items);
     Sizes.write(steady.size(), out);
-    if (Ordering.isOrdered(items)) {
+    if (Ordering.isOrdered(items, out)) {
       for (E item : steady) {
         element.write(item, out, depth);
       }

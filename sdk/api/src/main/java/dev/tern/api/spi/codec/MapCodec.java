@@ -61,7 +61,7 @@ public record MapCodec<K, V, M extends Map<K, V>>(
     }
     Collection<Map.Entry<K, V>> entries = map.getClass() == loadedAs ? map.entrySet() : copyOf(map);
     Sizes.write(entries.size(), out);
-    if (Ordering.isOrdered(map)) {
+    if (Ordering.isOrdered(map, out)) {
       for (Map.Entry<K, V> entry : entries) {
         writeEntry(entry, out, depth);
       }

@@ -20,14 +20,26 @@ final class Ordering {
   private Ordering() {}
 
   /** An unmodifiable view hides the class of what it shows, but not that it has an order. */
-  static boolean isOrdered(Collection<?> items) {
+  static boolean isOrdered(Collection<?> items, Output out) {
+    return declaresOrder(items) || isSentInOrder(items, out);
+  }
+
+  static boolean isOrdered(Map<?, ?> map, Output out) {
+    return map instanceof SequencedMap
+        || map instanceof EnumMap
+        || declaresOrder(map.keySet())
+        || isSentInOrder(map, out);
+  }
+
+  private static boolean declaresOrder(Collection<?> items) {
     return items instanceof SequencedCollection
         || items instanceof EnumSet
         || items.spliterator().hasCharacteristics(Spliterator.ORDERED);
   }
 
-  static boolean isOrdered(Map<?, ?> map) {
-    return map instanceof SequencedMap || map instanceof EnumMap || isOrdered(map.keySet());
+  /** A view of an enum's set or map, or of a reversed set, has an order and does not say so. */
+  private static boolean isSentInOrder(Object items, Output out) {
+    return out.stateWriting() == null && Upkeep.of(items) != null;
   }
 
   /** Writes items that have no order of their own, as in {@code Set.of}, sorted by their bytes. */
