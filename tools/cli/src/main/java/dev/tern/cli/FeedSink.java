@@ -15,12 +15,8 @@ import java.util.Arrays;
  * Where {@code tern follow} puts its batches. The cursor may pass only what is known to be kept.
  */
 sealed interface FeedSink {
-  /**
-   * Says whether these lines and all before them are kept.
-   *
-   * @param last whether no more will come, and the cursor is about to be saved
-   */
-  boolean give(byte[] lines, boolean last) throws InterruptedException;
+  /** Returns once the lines are kept, unless this is a {@link Pipe}. */
+  void give(byte[] lines) throws InterruptedException;
 
   static FeedSink standardOutput() {
     try {
@@ -38,68 +34,34 @@ sealed interface FeedSink {
 
   record Terminal() implements FeedSink {
     @Override
-    public boolean give(byte[] lines, boolean last) {
+    public void give(byte[] lines) {
       ExportCommand.print(lines);
-      return true;
     }
   }
 
   record File() implements FeedSink {
     @Override
-    public boolean give(byte[] lines, boolean last) {
+    public void give(byte[] lines) {
       ExportCommand.print(lines);
       try {
         FileDescriptor.out.sync();
-        return true;
       } catch (IOException e) {
         throw new LocalClusterException("The output cannot be written to its disk.", e);
       }
     }
   }
 
-  /** Its reader is taken to have kept all if it has read to the end, and still waits for more. */
+  /** Nothing in a pipe tells what its reader has kept, so no cursor goes with it. */
   record Pipe() implements FeedSink {
-    private static final int POLL_MS = 50;
-    private static final int PATIENCE_MS = 60_000;
-
-    /** For the reader to fail on what it has just read. */
-    private static final int GRACE_MS = 500;
-
     @Override
-    public boolean give(byte[] lines, boolean last) throws InterruptedException {
-      if (!last) {
-        ExportCommand.print(lines);
-        return false;
-      }
-      ExportCommand.print(Arrays.copyOf(lines, lines.length - 1));
-      for (int waitedMs = 0; waitedMs < PATIENCE_MS && unreadBytes() > 0; waitedMs += POLL_MS) {
-        int before = unreadBytes();
-        Thread.sleep(POLL_MS);
-        waitedMs = unreadBytes() < before ? 0 : waitedMs;
-      }
-      boolean read = unreadBytes() == 0;
-      Thread.sleep(GRACE_MS);
-      // Only a write shows that the reader has gone.
-      ExportCommand.print(new byte[] {lines[lines.length - 1]});
-      if (!read) {
-        System.err.println(
-            "The pipe's reader has not read all, so the next run will give it again.");
-      }
-      return read;
-    }
-
-    private static int unreadBytes() {
-      try {
-        return new FileInputStream(FileDescriptor.out).available();
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
+    public void give(byte[] lines) {
+      ExportCommand.print(lines);
     }
   }
 
   record Program(String path) implements FeedSink {
     @Override
-    public boolean give(byte[] lines, boolean last) throws InterruptedException {
+    public void give(byte[] lines) throws InterruptedException {
       try {
         Process process = new ProcessBuilder(path).inheritIO().redirectInput(Redirect.PIPE).start();
         try (OutputStream input = process.getOutputStream()) {
@@ -110,7 +72,6 @@ sealed interface FeedSink {
               "%s exited with %d, so its batch counts as not given."
                   .formatted(path, process.exitValue()));
         }
-        return true;
       } catch (IOException e) {
         throw new LocalClusterException(path + " did not take its batch: " + e.getMessage(), e);
       }

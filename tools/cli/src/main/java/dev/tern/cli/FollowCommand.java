@@ -57,16 +57,15 @@ final class FollowCommand implements Callable<Integer> {
   public Integer call() throws InterruptedException {
     String path =
         "/v1/admin/changes/" + CallCommand.escape(typeName) + (fromNow ? "?from=now" : "");
+    FeedSink sink = program == null ? FeedSink.standardOutput() : new FeedSink.Program(program);
+    if (cursorFile != null && sink instanceof FeedSink.Pipe) {
+      throw new LocalClusterException(
+          "A pipe cannot tell what its reader has kept, so the cursor could pass changes that were lost. Give the reader as --into PROGRAM, or print to a file.");
+    }
     Duration patience = once ? Duration.ofMinutes(1) : Duration.ofDays(1);
     try (StateRequests requests = new StateRequests(where, authority, patience)) {
       String cursor = cursorFile != null && Files.exists(cursorFile) ? read(cursorFile) : "";
       String saved = cursor;
-      boolean allKept = true;
-      FeedSink sink = program == null ? FeedSink.standardOutput() : new FeedSink.Program(program);
-      if (cursorFile != null && !once && sink instanceof FeedSink.Pipe) {
-        System.err.println(
-            "A pipe cannot tell what its reader has kept, so the next run will give these changes again. Use --into to avoid that.");
-      }
       boolean roundCaughtUp = false;
       // The first lap to end may have begun before this run.
       int lapsOwed = 2;
@@ -87,9 +86,9 @@ final class FollowCommand implements Callable<Integer> {
           roundCaughtUp = caughtUp;
         }
         if (lines.size() > 0) {
-          allKept = sink.give(lines.toByteArray(), cursorFile != null && once && roundCaughtUp);
+          sink.give(lines.toByteArray());
         }
-        if (cursorFile != null && allKept && !next.equals(saved)) {
+        if (cursorFile != null && !next.equals(saved)) {
           replace(cursorFile, next);
           saved = next;
         }

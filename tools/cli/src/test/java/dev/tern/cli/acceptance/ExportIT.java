@@ -177,9 +177,13 @@ class ExportIT {
   @Test
   void theFeedGoesOnFromItsCursorThroughAnyClient(@TempDir Path folder) throws IOException {
     Path cursor = folder.resolve("cursor");
-    String follow = "follow SingleLog --until-caught-up --cursor-file " + cursor;
+    Path lines = folder.resolve("lines");
+    Path keeper = Files.writeString(folder.resolve("keep"), "#!/bin/sh\ncat >> '" + lines + "'\n");
+    assertThat(keeper.toFile().setExecutable(true)).isTrue();
+    String options = " --until-caught-up --into " + keeper + " --cursor-file " + cursor;
     append("a", "first");
-    assertThat(printed(follow)).contains("{\"key\":\"a\",\"version\":1,\"state\":{");
+    cluster.run("follow SingleLog" + options);
+    assertThat(Files.readString(lines)).contains("{\"key\":\"a\",\"version\":1,\"state\":{");
 
     append("b", "second");
     try (TernClient admin = connect(Role.ADMIN);
@@ -190,11 +194,13 @@ class ExportIT {
       assertThatThrownBy(() -> service.stored(SingleLogType.INSTANCE).changes(null).join())
           .hasMessageContaining("role admin");
     }
-    assertThat(printed(follow))
+    Files.delete(lines);
+    cluster.run("follow SingleLog" + options);
+    assertThat(Files.readString(lines))
         .contains("second")
         .doesNotContain("first")
         .endsWith("{\"round\":1,\"caughtUp\":true}\n");
-    assertFails("follow Player --cursor-file " + cursor, 1, "no cursor");
+    assertFails("follow Player" + options, 1, "no cursor");
     assertThat(printed("follow Player --until-caught-up"))
         .contains("{\"key\":\"closed\",\"version\":1,\"deleted\":true}");
   }

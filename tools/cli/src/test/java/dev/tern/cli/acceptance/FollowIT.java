@@ -49,15 +49,15 @@ class FollowIT {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"| true", "| sleep 15", "--into false", "--into ./missing"})
+  @ValueSource(strings = {"| true", "| (cat > /dev/null; false)", "--into false", "--into ./missing"})
   void whatItsReaderDidNotTakeIsGivenAgain(String reader) throws IOException {
     follow(reader);
 
-    assertThat(follow("| cat")).contains("\"a\"", "\"aa\"");
+    assertThat(follow("--into cat")).contains("\"a\"", "\"aa\"");
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"| cat", "| (sleep 15; cat)", "> lines; cat lines", "--into cat"})
+  @ValueSource(strings = {"> lines; cat lines", "--into cat"})
   void whatItTookIsNot(String reader) throws IOException {
     assertThat(follow(reader)).contains("\"a\"", "\"aa\"");
 
@@ -66,15 +66,12 @@ class FollowIT {
 
   @Test
   void itExitsAfterAWholeLapThoughNoBatchCatchesUp() throws IOException {
-    assertThat(follow("").lines()).hasSize(3).endsWith("{\"round\":1,\"caughtUp\":true}");
+    assertThat(follow("--into cat").lines()).hasSize(3).endsWith("{\"round\":1,\"caughtUp\":true}");
   }
 
   @Test
-  @ExpectedToFail("WD5")
-  void whatAReaderLosesAfterTheEndOfItsInputIsGivenAgain() throws IOException {
-    follow("| (cat > /dev/null; false)");
-
-    assertThat(follow("| cat")).contains("\"a\"");
+  void aCursorDoesNotGoWithAPipe() throws IOException {
+    assertThat(follow("2>&1 | cat")).contains("--into PROGRAM").doesNotContain("\"a\"");
   }
 
   private String follow(String rest) throws IOException {
