@@ -12,10 +12,10 @@ The files that exist do not say which key is whose, and the operators' private k
 | All may still give any role, unless a setting says otherwise | The default stays unsafe. |
 | None may give Tern's roles | The node starts, and the operators find out from a 403. |
 | A key of the form that `tern certs` makes is an operator's | Its `kid` is its RFC 7638 thumbprint, which is what that RFC suggests to everybody. A login service's key can have the very same form. |
-| Refuse every old file | Safe, but it stops clusters that never added a key. |
-| **That form, and the only key in the file** | Chosen. `tern init` needs an admin's token, so the only key of a cluster that works is its operators'. Its tokens may name no issuer, which an OpenID provider's always do. |
+| **Refuse every old file** | Chosen in the end. It stops clusters that never added a key, but one command mends that. |
+| That form, and the only key in the file | Chosen at first, and [not always true](bugs/X223-a-rotation-listed-a-login-key.md). `tern init` needs an admin's token, so the only key of a cluster that works is its operators'. Its tokens may name no issuer, which an OpenID provider's always do. |
 
-Any other old file is refused at start, with the steps. That includes one with two keys of `tern certs`, after a rotation that was never finished. New files list the
+An old file is refused at start, with the steps. New files list the
 thumbprints of the keys that `tern certs` made, so a key that is added by hand is refused too.
 
 ## Roles

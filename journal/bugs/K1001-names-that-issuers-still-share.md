@@ -1,6 +1,6 @@
 # K1001. Some names are still shared between issuers
 
-**Partly fixed.**
+**Fixed.**
 
 **Found by** Reading, while K906 was mended.
 
@@ -8,7 +8,7 @@
 
 **Fix** With several login services, a rule whose key has such a claim must list the `issuers` that it trusts for it, or the node does not start. A realm may be meant to be shared, so no default is right.
 
-**Left** A player whom a lone login service names `backend` shares the idempotency keys of the service `backend`. A `subject_prefix` parts them.
-We weighed keeping keys by the kind of signer. A subject is hashed into every stored id, so that would make each retry across the upgrade a new call, as [X10](X10-a-player-uses-up-a-tasks-key.md) did. It was not built.
+A player whom a lone login service named `backend` also shared the idempotency keys of the service `backend`. Now `tern token` puts `tern:` before a subject that has one of Tern's roles, and a login service's token with such a subject is refused.
+To keep keys by the kind of signer would make each retry across the upgrade a new call, as [X10](X10-a-player-uses-up-a-tasks-key.md) did. This way the operator chooses the moment, by changing the token.
 
-**Test** `LoginKeysTest#aRuleMustSayWhichOfSeveralIssuersItTrustsForAClaim`. `#aLoneIssuersPlayerIsNotTheServiceOfTheSameName` is expected to fail.
+**Test** `LoginKeysTest#aRuleMustSayWhichOfSeveralIssuersItTrustsForAClaim` and `#aLoneIssuersPlayerIsNotTheServiceOfTheSameName`.

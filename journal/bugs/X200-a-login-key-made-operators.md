@@ -1,5 +1,7 @@
 # X200. A login service's key could make an operator
 
+**Fixed.**
+
 **Showed** A token from a login service's key, with the role `admin` and any issuer, was an admin's. A provider's own role of that name thus ruled the cluster.
 RSA keys of 1,024 bits were taken. Of one key under two `kid`s only the last worked, and the other's tokens got 401.
 
@@ -9,6 +11,6 @@ RSA keys of 1,024 bits were taken. Of one key under two `kid`s only the last wor
 
 **Test** `LoginKeysTest`. The planted bugs `X200-*` put each fault back.
 
-**Remains** A studio whose login service signs with `token-signing.key` itself has given it the operators' key. No node can tell.
+**Limit** A studio whose login service signs with `token-signing.key` itself has given it the operators' key. No node can tell.
 
-**Test of what is left** A node cannot tell who holds the key that it takes for the operators', as in [X223](X223-a-rotation-listed-a-login-key.md). Its case `LoginKeysTest#norDoesSuchAKeyMakeAnAdminBeforeARotation` is expected to fail.
+**Second fix** A file without its list of operators' keys is refused, as [X223](X223-a-rotation-listed-a-login-key.md) tells.

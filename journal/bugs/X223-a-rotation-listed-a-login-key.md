@@ -1,5 +1,7 @@
 # X223. A rotation could list a login service's key as an operator's
 
+**Fixed.**
+
 **Showed** An old `token-keys.json` had one key, a login service's, of the form that `tern certs` makes. `tern certs` added a key of its own, and listed both as operators' keys for good.
 
 **Cause** It judged the old file as a node must, by the key's form, though it has the signing key beside it.
@@ -8,6 +10,4 @@
 
 **Test** `LoginKeysTest#aRotationDoesNotListAKeyWhosePrivateHalfItNeverHad` failed before. The planted bug `X223-any-old-key-listed` puts it back.
 
-**Remains** Until `tern certs` rewrites such a file, a node takes its only key for the operators', for tokens that name no issuer. [It cannot tell](../token-keys.md).
-
-**Test of what is left** `LoginKeysTest#norDoesSuchAKeyMakeAnAdminBeforeARotation` is expected to fail.
+**Second fix** A node took such a file's only key for the operators' until `tern certs` rewrote it. Now it refuses every file without the list. `LoginKeysTest#norDoesSuchAKeyMakeAnAdminBeforeARotation` was expected to fail before.

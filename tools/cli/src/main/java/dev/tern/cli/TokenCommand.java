@@ -1,5 +1,6 @@
 package dev.tern.cli;
 
+import dev.tern.server.security.TokenIssuer;
 import dev.tern.api.Identity;
 import dev.tern.local.Credentials;
 import dev.tern.local.LocalCluster;
@@ -38,6 +39,12 @@ final class TokenCommand implements Runnable {
       description = "admin, service, observer, or one that your rules name. May be repeated.")
   Set<String> roles = new HashSet<>();
 
+  @Option(
+      names = "--exact-subject",
+      description =
+          "Leave out the 'tern:' that keeps an admin, service or observer apart from any player.")
+  boolean exactSubject;
+
   @Option(names = "--claim", paramLabel = "NAME=VALUE", description = "May be repeated.")
   Map<String, String> claims = new HashMap<>();
 
@@ -67,7 +74,8 @@ final class TokenCommand implements Runnable {
           "The cluster in " + dir + " asks for no token. Start a new one with 'tern up --secure'.");
     }
     try {
-      Identity identity = new Identity(subject, roles, claims);
+      Identity named = new Identity(subject, roles, claims);
+      Identity identity = exactSubject ? named : TokenIssuer.apartFromPlayers(named);
       command
           .commandLine()
           .getOut()

@@ -16,8 +16,6 @@ final class OperatorKeys {
   /** A member of the JWKS, beside its keys, that lists their thumbprints. */
   private static final String LISTED = "tern_operator_keys";
 
-  private static final Set<String> FIELDS_MADE = Set.of("kty", "e", "n", "use", "alg", "kid");
-
   private OperatorKeys() {}
 
   static JWKSet listing(List<JWK> keys, Collection<String> thumbprints) {
@@ -27,18 +25,5 @@ final class OperatorKeys {
   static boolean lists(JWKSet file, String thumbprint) {
     return file.getAdditionalMembers().get(LISTED) instanceof List<?> listed
         && listed.contains(thumbprint);
-  }
-
-  /**
-   * Earlier releases wrote no list. There, a key counts only if it is of the form that they made
-   * and is the only one: some key has to sign for the operators, so it is that one.
-   */
-  static boolean includes(JWKSet file, JWK key) throws JOSEException {
-    String thumbprint = key.computeThumbprint().toString();
-    return file.getAdditionalMembers().containsKey(LISTED)
-        ? lists(file, thumbprint)
-        : file.size() == 1
-            && key.toJSONObject().keySet().equals(FIELDS_MADE)
-            && thumbprint.equals(key.getKeyID());
   }
 }

@@ -1,23 +1,25 @@
 package dev.tern.server.security;
 
+import java.util.stream.Stream;
 import dev.tern.server.config.IssuerConfig;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The subjects that one issuer may give: those that begin with its prefix, and not with the longer
- * prefix of another.
+ * prefix of another, or of the operators' own services.
  */
 record SubjectSpace(String prefix, List<String> longerPrefixes) {
   /** The operators' keys name any subject in full. */
   static final SubjectSpace ALL = new SubjectSpace("", List.of());
 
+  static final String OF_OPERATORS = "tern:";
+
   static SubjectSpace of(IssuerConfig issuer, List<IssuerConfig> all) {
     String prefix = issuer.subjectPrefixAmong(all);
     return new SubjectSpace(
         prefix,
-        all.stream()
-            .map(it -> it.subjectPrefixAmong(all))
+        Stream.concat(Stream.of(OF_OPERATORS), all.stream().map(it -> it.subjectPrefixAmong(all)))
             .filter(it -> it.length() > prefix.length())
             .toList());
   }

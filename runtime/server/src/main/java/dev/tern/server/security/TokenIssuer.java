@@ -1,5 +1,7 @@
 package dev.tern.server.security;
 
+import java.util.stream.Stream;
+import dev.tern.core.call.Role;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
@@ -99,6 +101,18 @@ public final class TokenIssuer {
     } catch (JOSEException e) {
       throw new IllegalArgumentException(signingKey() + " is damaged; make a new key");
     }
+  }
+
+  /**
+   * Gives a holder of one of Tern's roles a subject that no login service can give out. A player of
+   * the same name would otherwise share its idempotency keys and receipts.
+   */
+  public static Identity apartFromPlayers(Identity identity) {
+    return identity.subject().startsWith(SubjectSpace.OF_OPERATORS)
+            || Stream.of(Role.values()).noneMatch(it -> it.isHeldBy(identity))
+        ? identity
+        : new Identity(
+            SubjectSpace.OF_OPERATORS + identity.subject(), identity.roles(), identity.claims());
   }
 
   public String token(Identity identity, String audience, Duration life) {

@@ -250,12 +250,14 @@ final class LoginKeysTest {
   }
 
   @Test
-  @ExpectedToFail("K1001")
   void aLoneIssuersPlayerIsNotTheServiceOfTheSameName() throws Exception {
-    String service = operators.token(Identity.of("ana", "service"), "game", Duration.ofHours(1));
+    Identity named = TokenIssuer.apartFromPlayers(Identity.of("ana", "service"));
+    String service = operators.token(named, "game", Duration.ofHours(1));
+    String subject = identityOf(service, LOGIN).subject();
 
-    assertThat(identityOf(signed(login, "login"), LOGIN).subject())
-        .isNotEqualTo(identityOf(service, LOGIN).subject());
+    assertThat(identityOf(signed(login, "login"), LOGIN).subject()).isNotEqualTo(subject);
+    assertThatThrownBy(() -> identityOf(signedFor(subject, login, "login"), LOGIN)).isInstanceOf(Invalid.class);
+    assertThat(TokenIssuer.apartFromPlayers(Identity.of("ana")).subject()).isEqualTo("ana");
   }
 
   @Test
@@ -301,7 +303,6 @@ final class LoginKeysTest {
   }
 
   @Test
-  @ExpectedToFail("X200, X223")
   void norDoesSuchAKeyMakeAnAdminBeforeARotation() throws Exception {
     write("token-keys.json", login);
     String token = signed(login, null, "admin");
@@ -317,9 +318,11 @@ final class LoginKeysTest {
   }
 
   @Test
-  void theFileAndTokensOfAnEarlierReleaseWorkAndOutlastARotation() throws Exception {
+  void theTokensOfAnEarlierReleaseWorkOnceItsFileIsListedAndOutlastARotation() throws Exception {
     String token = admin();
     write("token-keys.json", ownKey());
+    assertRefusedAtStart("", "tern certs --retire-token-keys");
+    operators.retire();
     assertThat(rolesOf(token, "")).containsExactly("admin");
 
     operators.rotate();
@@ -496,11 +499,16 @@ final class LoginKeysTest {
 
   private static String signed(RSAKey key, @Nullable String issuer, String... roles)
       throws JOSEException {
+    return signedFor("ana", key, issuer, roles);
+  }
+
+  private static String signedFor(String subject, RSAKey key, @Nullable String issuer, String... roles)
+      throws JOSEException {
     SignedJWT token =
         new SignedJWT(
             new JWSHeader.Builder(JWSAlgorithm.RS256).keyID(key.getKeyID()).build(),
             new JWTClaimsSet.Builder()
-                .subject("ana")
+                .subject(subject)
                 .issuer(issuer)
                 .audience("game")
                 .claim("roles", List.of(roles))
