@@ -30,4 +30,4 @@ Without such a history, going back was refused. In one more run, the rollout of 
 
 **Attacked again** On real processes two changes were admitted, and changed an actor at the same version: `new Cap(null)` became `new Cap(0)`, and an enum gained a constant under `List.of(Perk.values())`. `tern check` refused another unit of time and another value within an added object, and passed a new field or constructor of that object. It also refused two sound builds: one named `60 * 60` as a constant, and one added an overload of a factory that the initial value calls. A null is now told from a zero, and that case of `#theInitialValueOfAnAddedFieldStays` failed before.
 
-**Test of what is left** `EarlierBuildTest#aFieldThatWasAddedUnderAnEarlierReleaseKeepsItsValueWhenItsInitialValueChanges` is expected to fail.
+**Since then** [the first build after such a release may change no type](../first-build.md). A later change of such an initial value is a stated limit, which `EarlierBuildTest#aFieldThatWasAddedUnrecordedHasTheInitialValueOfTheRunningBuild` shows.

@@ -1,11 +1,13 @@
 # D7. Turning a class into a record zeroed a field that was added to it earlier
 
+**Fixed.**
+
 **Showed** A class gained `int wear = 100`, and then became a record. Every actor that had had no update since the first build showed 0.
 
 **Cause** A field that the bytes lack has its initial value in a class, and zero in a record. The schema did not say which a struct is.
 
 **Fix** The schema marks the classes within an actor, by a prefix to a name that is only ever shown, so its format is unchanged. A build that makes one a record is refused.
-A schema that an earlier release recorded has no marks, so do not make that change in the very upgrade to this release.
+A schema that an earlier release recorded has no marks, so [the first build after such a release may change no type](../first-build.md).
 
 **Test** `ChangedByABuildTest`, which failed before the fix, and `SchemaHistoryTest`.
 
@@ -18,4 +20,4 @@ Now a schema is also known by its fingerprint without the marks. `SchemaHistoryT
 
 **Found by** The reviewers of `675720e5`.
 
-**Test of what is left** `EarlierBuildTest#aClassDoesNotBecomeARecordInTheUpgradeFromAReleaseWithoutMarks` is expected to fail.
+**Test** of the upgrade: `UpgradeCheckTest#itMayChangeNoTypeIfAStateCanLackAField`.

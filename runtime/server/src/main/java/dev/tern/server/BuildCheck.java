@@ -7,6 +7,7 @@ import dev.tern.core.directory.Topology;
 import dev.tern.core.schema.ClientContract;
 import dev.tern.core.schema.Schema;
 import dev.tern.core.schema.SchemaHistory;
+import dev.tern.core.schema.UpgradeCheck;
 import dev.tern.server.config.BadConfig;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -116,6 +117,10 @@ public final class BuildCheck {
     String objection = history.objection(build);
     if (!objection.isEmpty()) {
       throw new BadConfig(objection);
+    }
+    String toTypes = UpgradeCheck.objectionToTypes(history, build, true);
+    if (!toTypes.isEmpty()) {
+      throw new BadConfig(toTypes);
     }
     AppScanner.requireComplete(apps);
     List<String> untried =

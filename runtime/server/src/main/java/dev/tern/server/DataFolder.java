@@ -29,6 +29,8 @@ final class DataFolder implements AutoCloseable {
 
   private static final String FORMAT = "format@";
   private static final int FORMAT_WITH_OTHER_IDS = 3;
+  private static final int LAST_FORMAT_WITHOUT_DIGESTS = 6;
+  private static final String OLD_TASKS = "old-tasks";
   private static final String BUILD = "served-with@";
 
   /** A process that was just killed holds its lock for a moment longer. */
@@ -66,6 +68,9 @@ final class DataFolder implements AutoCloseable {
         if (format != Formats.DISK.newest() && writing) {
           if (config.security() instanceof SecurityConfig security) {
             SubjectPrefixFile.checkUpgrade(format, security.issuers());
+          }
+          if (format > 0 && format <= LAST_FORMAT_WITHOUT_DIGESTS && !folder.mayHaveOldTasks()) {
+            folder.markDurably(OLD_TASKS);
           }
           // Durable before anything is written in it, so that no older release misreads the folder.
           folder.markDurably(FORMAT + Formats.DISK.newest());
@@ -159,6 +164,11 @@ final class DataFolder implements AutoCloseable {
             .orElse(0));
   }
 
+  /** Whether no build has served since a format whose tasks' logs have no digests. */
+  boolean mayHaveOldTasks() {
+    return Files.exists(path.resolve(OLD_TASKS));
+  }
+
   /** The fingerprint of the schema that this node last served with. */
   Optional<String> build() throws IOException {
     try (DirectoryStream<Path> marks = Files.newDirectoryStream(path, BUILD + "*")) {
@@ -172,6 +182,7 @@ final class DataFolder implements AutoCloseable {
     for (Optional<String> last = build(); last.isPresent(); last = build()) {
       Files.delete(path.resolve(BUILD + last.get()));
     }
+    Files.deleteIfExists(path.resolve(OLD_TASKS));
     markDurably(BUILD + fingerprint);
   }
 

@@ -17,6 +17,7 @@ final class LastBuildFile implements NodeBuild {
   private final DataFolder folder;
   private final String last;
   private final long digest;
+  private final boolean mayHaveOldTasks;
   private final HostConfig.Deploy deploy;
   private final AtomicBoolean marked = new AtomicBoolean();
   private final CompletableFuture<String> refusal = new CompletableFuture<>();
@@ -25,6 +26,7 @@ final class LastBuildFile implements NodeBuild {
     this.digest = BuildDigest.of(config.apps());
     this.deploy = config.deploy();
     this.folder = folder;
+    this.mayHaveOldTasks = folder.mayHaveOldTasks();
     try {
       this.last = folder.build().orElse("");
     } catch (IOException e) {
@@ -50,6 +52,16 @@ final class LastBuildFile implements NodeBuild {
   @Override
   public Set<String> countedDrops() {
     return deploy.countedDrops();
+  }
+
+  @Override
+  public boolean typesUnchanged() {
+    return deploy.typesUnchanged();
+  }
+
+  @Override
+  public boolean mayHaveOldTasks() {
+    return mayHaveOldTasks;
   }
 
   @Override

@@ -36,6 +36,18 @@ class DataFolderTest {
   }
 
   @Test
+  void aFolderOfFormat6MayHaveOldTasksUntilABuildHasServed() throws IOException {
+    Files.createFile(path.resolve("format@6"));
+    open("c", "n").close();
+
+    try (DataFolder folder = open("c", "n")) {
+      assertThat(folder.mayHaveOldTasks()).isTrue();
+      folder.markBuild("1");
+      assertThat(folder.mayHaveOldTasks()).isFalse();
+    }
+  }
+
+  @Test
   void aFolderServesOneNodeAtATime() {
     try (var _ = open("c", "n")) {
       assertThatThrownBy(() -> open("c", "n")).hasMessageContaining("in use");

@@ -2,14 +2,12 @@ package dev.tern.cli;
 
 import dev.tern.local.LocalClusterException;
 import java.io.FileDescriptor;
-import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 
 /**
  * Where {@code tern follow} puts its batches. The cursor may pass only what is known to be kept.

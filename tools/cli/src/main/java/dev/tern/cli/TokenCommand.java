@@ -1,10 +1,10 @@
 package dev.tern.cli;
 
-import dev.tern.server.security.TokenIssuer;
 import dev.tern.api.Identity;
 import dev.tern.local.Credentials;
 import dev.tern.local.LocalCluster;
 import dev.tern.local.LocalClusterException;
+import dev.tern.server.security.TokenIssuer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;

@@ -8,7 +8,9 @@ import dev.tern.core.port.Loop;
 import dev.tern.core.port.Result;
 import dev.tern.core.schema.Schema;
 import dev.tern.core.schema.SchemaHistory;
+import dev.tern.core.schema.UpgradeCheck;
 import java.util.Collection;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -233,8 +235,17 @@ final class BuildGate {
 
   /** Old code that was built again has a new digest, and must not pass for a later release. */
   private String objectionOf(SchemaHistory history) {
-    String toSchema = history.objection(schema);
-    return toSchema.isEmpty() ? history.objectionToServingOn(schema, node.digest()) : toSchema;
+    boolean isNew = !history.includes(schema, node.digest());
+    return Stream.of(
+            history.objection(schema),
+            history.objectionToServingOn(schema, node.digest()),
+            isNew ? UpgradeCheck.objectionToTypes(history, schema, node.typesUnchanged()) : "",
+            isNew && node.mayHaveOldTasks()
+                ? UpgradeCheck.objectionOfOldTasks(history, schema)
+                : "")
+        .filter(it -> !it.isEmpty())
+        .findFirst()
+        .orElse("");
   }
 
   private @Nullable SchemaHistory recordedIn(SchemaHistory history) {

@@ -22,6 +22,16 @@ public interface NodeBuild {
     return Set.of();
   }
 
+  /** Whether the operator says that this is the last build's source, compiled again. */
+  default boolean typesUnchanged() {
+    return false;
+  }
+
+  /** Whether the node has served no build since disk format 6, or an earlier one. */
+  default boolean mayHaveOldTasks() {
+    return false;
+  }
+
   default void admitted(long mark) {}
 
   /** The host will never serve, and the node should stop. */

@@ -40,12 +40,16 @@ final class ActorExpiry {
   private record Term(long beganMs, long lengthMs, long version, int change) {
     static Term of(Reminder reminder) {
       Input in = new Input(reminder.letter().arguments());
-      return new Term(
-          in.readLong(),
-          in.readVarLong(),
-          in.readVarLong(),
-          // Disk format 6 ends here.
-          in.remaining() > 0 ? in.readVarInt() : 0);
+      long beganMs = in.readLong();
+      long lengthMs = in.readVarLong();
+      long version = in.readVarLong();
+      if (in.remaining() > 0) {
+        return new Term(beganMs, lengthMs, version, in.readVarInt());
+      }
+      // Disk format 6 ends here. It did not record whether a later build had a longer term, or
+      // none.
+      boolean idleness = reminder.name().equals(IDLENESS);
+      return new Term(beganMs, idleness ? ExpiryTerms.FOR_EVER : lengthMs, version, 0);
     }
 
     byte[] toBytes() {

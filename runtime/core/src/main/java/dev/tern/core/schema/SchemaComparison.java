@@ -46,6 +46,7 @@ final class SchemaComparison {
   private final List<String> removedTasks = new ArrayList<>();
   private final List<String> givenUp = new ArrayList<>();
   private final List<Conflict> grownParameters = new ArrayList<>();
+  private final List<String> shrunkParameters = new ArrayList<>();
   private final Set<List<StructKey>> comparedAsParameters = new HashSet<>();
 
   private SchemaComparison(boolean marked) {
@@ -79,6 +80,11 @@ final class SchemaComparison {
   /** The conflicts that are due to a new field in a parameter. */
   List<Conflict> grownParameters() {
     return grownParameters;
+  }
+
+  /** The fields that a parameter has lost, or migrates. */
+  List<String> shrunkParameters() {
+    return shrunkParameters;
   }
 
   /** Says what the recorded schema has, and the build gives up with {@link Dropped}. */
@@ -205,6 +211,10 @@ final class SchemaComparison {
     if (old instanceof Shape.Struct from
         && now instanceof Shape.Struct to
         && comparedAsParameters.add(List.of(new StructKey(from), new StructKey(to)))) {
+      List<String> kept = sentFieldsOf(to);
+      sentFieldsOf(from).stream()
+          .filter(it -> !to.isUnion() && !kept.contains(it))
+          .forEach(it -> shrunkParameters.add(to.name() + "." + it));
       for (Field field : to.fields().get()) {
         Optional<Field> was = named(from.fields().get(), Field::name, field.name());
         if (was.isPresent()) {
@@ -223,6 +233,10 @@ final class SchemaComparison {
         refuseNewFields(path, kind, old.arguments().get(i), now.arguments().get(i));
       }
     }
+  }
+
+  private static List<String> sentFieldsOf(Shape.Struct struct) {
+    return struct.fields().get().stream().filter(it -> !it.isMigrated()).map(Field::name).toList();
   }
 
   /**
@@ -356,7 +370,10 @@ final class SchemaComparison {
   }
 
   private void compareFields(String path, Field old, Field now) {
-    if (fits(old.shape(), now.shape(), true)) {
+    // A migration may read a deque or a sorted value as a plain one, which it may once have been.
+    Shape stored =
+        now.isMigrated() && !now.shape().isRestricted() ? plain(old.shape()) : old.shape();
+    if (fits(stored, now.shape(), true)) {
       compareContents(path, old.shape(), now.shape());
     } else {
       stranded(
@@ -365,6 +382,15 @@ final class SchemaComparison {
           "A number may be widened, as from int to long, but no other type may change. Replace it by a field of another name, and compute that in a method marked @MigratedFrom(\"%2$s\") that takes the stored type; or, to give its values up, remove it and mark %1$s @Dropped(discarded = \"%2$s\")"
               .formatted(now.owner(), old.name()));
     }
+  }
+
+  private static Shape plain(Shape shape) {
+    return switch (shape) {
+      case Shape.ListOf it -> new Shape.ListOf(it.element(), false);
+      case Shape.SetOf it -> new Shape.SetOf(it.element(), false);
+      case Shape.MapOf it -> new Shape.MapOf(it.key(), it.value(), false);
+      default -> shape;
+    };
   }
 
   /** Whether the outsides agree; what lies within structs and enums is compared afterwards. */

@@ -1,8 +1,5 @@
 package dev.tern.core.task;
 
-import java.util.Arrays;
-import java.util.ArrayList;
-import java.util.List;
 import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Input;
@@ -14,10 +11,16 @@ import dev.tern.api.spi.codec.Shape;
 import dev.tern.api.spi.codec.Shape.Primitive;
 import dev.tern.api.spi.codec.Sizes;
 import dev.tern.core.schema.Catalog;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 
-/** Rewrites arguments as a build of disk format 6 wrote them, if some fields were narrower then, or a view that now keeps its order was sorted. */
+/**
+ * Rewrites arguments as a build of disk format 6 wrote them, if some fields were narrower then, or
+ * a view that now keeps its order was sorted.
+ */
 final class EarlierArguments {
   /** Stands among the fields for each type of set or map. Its earlier form is {@link #SORTED}. */
   static final Shape IN_ORDER = new Shape.SetOf(Primitive.VOID, false);

@@ -28,9 +28,10 @@ public record HostConfig(
    * What a node cannot always find out about a new build.
    *
    * @param countedDrops the dropped names that no actor holds
+   * @param typesUnchanged whether it is the last build's source, compiled again
    */
-  public record Deploy(Set<String> countedDrops) {
-    public static final Deploy NONE = new Deploy(Set.of());
+  public record Deploy(Set<String> countedDrops, boolean typesUnchanged) {
+    public static final Deploy NONE = new Deploy(Set.of(), false);
   }
 
   /** For the node's classes, its replicas' logs and its connections. */
@@ -69,7 +70,9 @@ public record HostConfig(
         settings.number("host.lease_ms", 0, 0, 1000),
         settings.number("host.leave_s", 30, 1, 86_400),
         settings.number("host.run_limit_ms", 400, 10, 3_600_000),
-        new Deploy(Set.copyOf(settings.list("host.counted_drops", List.of(), ValueParsers::text))));
+        new Deploy(
+            Set.copyOf(settings.list("host.counted_drops", List.of(), ValueParsers::text)),
+            settings.flag("host.types_unchanged")));
   }
 
   public HostConfig withMemoryBytes(long bytes) {

@@ -1,12 +1,10 @@
 package dev.tern.server.security;
 
-import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.jwk.JWK;
 import com.nimbusds.jose.jwk.JWKSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /**
  * Tells which keys in the file of {@code tern certs} it made itself. A login service's key may have

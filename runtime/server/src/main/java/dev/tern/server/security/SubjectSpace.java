@@ -1,8 +1,8 @@
 package dev.tern.server.security;
 
-import java.util.stream.Stream;
 import dev.tern.server.config.IssuerConfig;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

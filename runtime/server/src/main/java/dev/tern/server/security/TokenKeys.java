@@ -128,7 +128,8 @@ final class TokenKeys {
       throws ParseException, JOSEException {
     JWKSet set = JWKSet.parse(json);
     for (JWK key : set.getKeys()) {
-      if (!OperatorKeys.lists(set, key.computeThumbprint().toString()) || earlier.hasLoginKey(key)) {
+      if (!OperatorKeys.lists(set, key.computeThumbprint().toString())
+          || earlier.hasLoginKey(key)) {
         problems.add(
             "%s has a key that is not known to be from 'tern certs', and every key there can make an admin. If it has a login service's keys, move those to a file of their own, and add %s. Then run 'tern certs --retire-token-keys', and copy its token-keys.json to the nodes"
                 .formatted(file, IssuerConfig.EXAMPLE));

@@ -46,7 +46,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node that trusts the key of {@code tern certs} and a login service's, as its file says. */
 final class LoginKeysTest {
@@ -256,7 +255,8 @@ final class LoginKeysTest {
     String subject = identityOf(service, LOGIN).subject();
 
     assertThat(identityOf(signed(login, "login"), LOGIN).subject()).isNotEqualTo(subject);
-    assertThatThrownBy(() -> identityOf(signedFor(subject, login, "login"), LOGIN)).isInstanceOf(Invalid.class);
+    assertThatThrownBy(() -> identityOf(signedFor(subject, login, "login"), LOGIN))
+        .isInstanceOf(Invalid.class);
     assertThat(TokenIssuer.apartFromPlayers(Identity.of("ana")).subject()).isEqualTo("ana");
   }
 
@@ -502,8 +502,8 @@ final class LoginKeysTest {
     return signedFor("ana", key, issuer, roles);
   }
 
-  private static String signedFor(String subject, RSAKey key, @Nullable String issuer, String... roles)
-      throws JOSEException {
+  private static String signedFor(
+      String subject, RSAKey key, @Nullable String issuer, String... roles) throws JOSEException {
     SignedJWT token =
         new SignedJWT(
             new JWSHeader.Builder(JWSAlgorithm.RS256).keyID(key.getKeyID()).build(),

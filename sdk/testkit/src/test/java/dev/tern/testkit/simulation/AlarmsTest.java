@@ -9,6 +9,7 @@ import dev.tern.core.ActorId;
 import dev.tern.core.cluster.RegionClock;
 import dev.tern.core.schema.Catalog;
 import dev.tern.core.shard.HostStats.Event;
+import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.market.ArchiveType;
 import dev.tern.testkit.market.Books.Plan;
@@ -17,8 +18,10 @@ import dev.tern.testkit.market.MayflyRef;
 import dev.tern.testkit.market.MayflyType;
 import dev.tern.testkit.market.SingleTraderRef;
 import dev.tern.testkit.market.SingleTraderType;
+import dev.tern.testkit.world.SimStore;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -110,6 +113,35 @@ final class AlarmsTest {
         .hasExactlyElementsOfTypes(Answer.Confirmed.class);
     scenario.world.runForMs(70_000);
     assertThat(scenario.cluster.count(Event.ACTOR_DELETED)).isEqualTo(secondMs == 0 ? 1 : 2);
+  }
+
+  @Test
+  void aTermOfDiskFormat6CountsOnlyFromTheNextUpdate() {
+    Scenario scenario = new Scenario(Wiring.DIRECT);
+    Catalog build = new Catalog(List.of(mayflyOf(30_000), ARCHIVE));
+    scenario.deploy(build);
+    scenario.call(scenario.inWest, MayflyRef.Requests.touch("asleep"));
+    scenario.cluster.nodes().forEach(SimNode::crash);
+    takeOutChanges(scenario.west.store(), ActorId.of(MayflyType.INSTANCE.id(), "asleep").shard());
+    scenario.deploy(build);
+
+    scenario.world.runForMs(120_000);
+    assertThat(scenario.cluster.count(Event.ACTOR_DELETED)).isZero();
+    scenario.call(scenario.inWest, MayflyRef.Requests.touch("asleep"));
+    scenario.world.runForMs(70_000);
+    assertThat(scenario.cluster.count(Event.ACTOR_DELETED)).isOne();
+  }
+
+  /** Spells the version after a term of 30 s in two bytes, and so leaves out what followed it. */
+  private static void takeOutChanges(SimStore store, int shard) {
+    int changed = 0;
+    for (byte[] key : store.keys(shard, new byte[0])) {
+      String row = HexFormat.of().formatHex(store.peek(shard, key).orElseThrow());
+      String old = row.replaceAll("b0ea01010.", "b0ea018100");
+      changed += old.equals(row) ? 0 : 1;
+      store.poke(shard, key, HexFormat.of().parseHex(old));
+    }
+    assertThat(changed).isPositive();
   }
 
   @ParameterizedTest

@@ -14,7 +14,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs {@code tern follow} in a shell. Each batch of its node has one actor, and ends a lap. */
 class FollowIT {
@@ -49,7 +48,8 @@ class FollowIT {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"| true", "| (cat > /dev/null; false)", "--into false", "--into ./missing"})
+  @ValueSource(
+      strings = {"| true", "| (cat > /dev/null; false)", "--into false", "--into ./missing"})
   void whatItsReaderDidNotTakeIsGivenAgain(String reader) throws IOException {
     follow(reader);
 

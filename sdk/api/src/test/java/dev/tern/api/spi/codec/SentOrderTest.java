@@ -18,7 +18,8 @@ import org.junit.jupiter.api.Test;
 
 /** What has an order is sent in it. All else is sorted, so that every machine sends the same. */
 class SentOrderTest {
-  private static final Map<DayOfWeek, Integer> DAYS = Map.of(DayOfWeek.MONDAY, 1, DayOfWeek.FRIDAY, 5);
+  private static final Map<DayOfWeek, Integer> DAYS =
+      Map.of(DayOfWeek.MONDAY, 1, DayOfWeek.FRIDAY, 5);
 
   private final Output sent = new Output();
 

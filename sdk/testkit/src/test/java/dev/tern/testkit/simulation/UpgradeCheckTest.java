@@ -1,0 +1,76 @@
+package dev.tern.testkit.simulation;
+
+import static dev.tern.testkit.simulation.AddedFieldsTest.after;
+import static dev.tern.testkit.simulation.AddedFieldsTest.hero;
+import static dev.tern.testkit.simulation.AddedFieldsTest.newState;
+import static dev.tern.testkit.simulation.AddedFieldsTest.schema;
+import static dev.tern.testkit.simulation.AddedFieldsTest.shown;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.core.schema.SchemaHistory;
+import dev.tern.core.schema.TypeQualifiers;
+import dev.tern.core.schema.UpgradeCheck;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** The first build on what an earlier release recorded. */
+final class UpgradeCheckTest {
+  private static final String FIRST = "static class Pet {} Pet pet;";
+  private static final String GROWN = "static class Pet { int age = 3; } Pet pet;";
+
+  @ParameterizedTest
+  @EnumSource(names = {"NONE", "CLASSES", "INITIAL_VALUES"})
+  void itMayChangeNoTypeIfAStateCanLackAField(TypeQualifiers marks) {
+    SchemaHistory old = recordedWith(marks, FIRST, GROWN);
+
+    assertThat(UpgradeCheck.objectionToTypes(old, schema("record Pet(int age) {} Pet pet;"), false))
+        .isNotEmpty();
+    assertThat(UpgradeCheck.objectionToTypes(old, schema(GROWN.replace("3", "7")), false))
+        .contains("host.types_unchanged");
+    assertThat(UpgradeCheck.objectionToTypes(old, schema(GROWN + " int gems;"), true))
+        .contains("changes what is stored");
+    assertThat(UpgradeCheck.objectionToTypes(old, schema(GROWN), true)).isEmpty();
+  }
+
+  @Test
+  void noWordIsNeededForTheNextBuildOrIfTheSchemaNeverChanged() {
+    SchemaHistory upgraded = recordedWith(TypeQualifiers.NONE, FIRST, GROWN).with(schema(GROWN));
+    SchemaHistory unchanged = recordedWith(TypeQualifiers.NONE, FIRST);
+
+    assertThat(UpgradeCheck.objectionToTypes(upgraded, schema(GROWN + " int gems;"), false))
+        .isEmpty();
+    assertThat(UpgradeCheck.objectionToTypes(unchanged, schema(GROWN), false)).isEmpty();
+  }
+
+  @Test
+  void aListThatBecameADequeUnseenCanBeMigratedWithItsNulls() {
+    String list = "List<String> turns = Arrays.asList(\"ana\", null);";
+    String migrating =
+        "int count; @MigratedFrom(\"turns\") static int count(List<String> turns) { return turns.size(); }";
+    SchemaHistory history =
+        recordedWith(TypeQualifiers.NONE, list).with(schema("Deque<String> turns;"));
+
+    assertThat(history.objection(schema(migrating))).isEmpty();
+    assertThat(shown(hero(migrating), newState(list), history)).isEqualTo("{count=2}");
+  }
+
+  @Test
+  void besideOldTasksItMayDropNoFieldOfAParameter() {
+    String first = "record Goods(int count, String label) {} @Update void take(List<Goods> all) {}";
+    String dropping = "@Dropped(\"label\") " + first.replace(", String label", "");
+
+    assertThat(UpgradeCheck.objectionOfOldTasks(after(first), schema(dropping)))
+        .contains("Goods.label");
+    assertThat(UpgradeCheck.objectionOfOldTasks(after(first), schema(first.replace("int", "long"))))
+        .isEmpty();
+  }
+
+  private static SchemaHistory recordedWith(TypeQualifiers marks, String... builds) {
+    SchemaHistory history = SchemaHistory.NONE;
+    for (String build : builds) {
+      history = history.with(schema(build).withOnly(marks));
+    }
+    return history;
+  }
+}
