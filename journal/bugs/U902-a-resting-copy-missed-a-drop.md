@@ -21,4 +21,7 @@ So that this seldom meets a partition, `RestingCopySweep` has all such copies of
 Once a multi-instance type has dropped anything, each shard reads its copies slowly whenever it opens. After a drop, each resting copy follows for another hour.
 A region that is cut off before its sweep ends refuses the copies that are left, even if the dropped field was of no use. Copies of earlier releases have no mark, so the upgrade counts as a drop.
 
+**Second fix** A copy that still followed, but was cut off from before the move until after the drop, showed the same. It is now refused while it is stale, if its state may hold a value in a field that was dropped and not discarded (`UnmovedValues`).
+To refuse every following copy with an older mark would make each drop cost all of them the next partition.
+
 **Test** `RestingCopyDropTest`.

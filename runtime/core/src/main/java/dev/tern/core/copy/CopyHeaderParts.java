@@ -26,7 +26,7 @@ record CopyHeaderParts(
 
   void restore(CopyHeader header, byte[] state) {
     pushed.restore(header, state);
-    age.restore(header, state);
+    age.restore(header, state, subscription);
     use.restore(header.usedAtS());
     numbered.restore(header.accounts());
     marks.overflowsTo(markPages::find);

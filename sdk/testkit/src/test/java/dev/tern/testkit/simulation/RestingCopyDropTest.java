@@ -7,9 +7,11 @@ import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Output;
 import dev.tern.api.spi.Request;
+import dev.tern.core.schema.Catalog;
 import dev.tern.core.shard.HostStats;
 import dev.tern.testkit.cluster.Wiring;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -23,10 +25,9 @@ final class RestingCopyDropTest {
       bank("", "long gold; @Update void pay() { gold++; } @Query long balance() { return gold; }");
   private static final ActorType<?> BEFORE_GOLD =
       bank("", "long coins; @Update void pay() {} @Query long balance() { return 1; }");
-  private static final ActorType<?> LAST =
-      bank(
-          "@Dropped(discarded = \"gold\")",
-          "long coins; @Update void pay() { coins++; } @Query long balance() { return coins; }");
+  private static final String LAST_MEMBERS =
+      "long coins; @Update void pay() { coins++; } @Query long balance() { return coins; }";
+  private static final ActorType<?> LAST = bank("@Dropped(discarded = \"gold\")", LAST_MEMBERS);
 
   private final Scenario scenario = new Scenario(Wiring.DIRECT);
 
@@ -64,6 +65,51 @@ final class RestingCopyDropTest {
     scenario.partition();
 
     assertThat(scenario.confirmed(scenario.inEast, request(LAST, "balance"))).isEqualTo(3L);
+  }
+
+  /** The copy still follows, but hears nothing from before the move until after the drop. */
+  @Test
+  void norDoesOneThatWasCutOff() {
+    ActorType<?> counted = bank("@Dropped(\"gold\")", LAST_MEMBERS);
+    MigrationTest.restart(scenario, FIRST, scenario.cluster.nodes());
+    payInWest(FIRST);
+    assertThat(scenario.confirmed(scenario.inEast, request(FIRST, "balance"))).isEqualTo(1L);
+    MigrationTest.restart(scenario, bank("", MOVING), scenario.cluster.nodes());
+    scenario.partition();
+    payInWest(FIRST);
+    scenario.west.nodes().forEach(it -> it.crash());
+    scenario.heal();
+    restartEastAfterTheCount(counted);
+
+    List<Answer> answers = scenario.call(scenario.inEast, request(counted, "balance"));
+    scenario.world.runUntil(() -> !answers.isEmpty(), 60_000);
+    assertThat(answers.getFirst())
+        .isInstanceOfSatisfying(
+            Answer.Refused.class, it -> assertThat(it.reason()).contains("was dropped"));
+    scenario.west.nodes().forEach(it -> it.start());
+    scenario.world.runForMs(90_000);
+    assertThat(scenario.confirmed(scenario.inEast, request(counted, "balance"))).isEqualTo(2L);
+  }
+
+  @Test
+  void butOneThatHasSeenTheMoveServesOn() {
+    ActorType<?> counted = bank("@Dropped(\"gold\")", LAST_MEMBERS);
+    MigrationTest.restart(scenario, FIRST, scenario.cluster.nodes());
+    payInWest(FIRST);
+    assertThat(scenario.confirmed(scenario.inEast, request(FIRST, "balance"))).isEqualTo(1L);
+    MigrationTest.restart(scenario, bank("", MOVING), scenario.cluster.nodes());
+    payInWest(FIRST);
+    scenario.west.nodes().forEach(it -> it.crash());
+    restartEastAfterTheCount(counted);
+
+    assertThat(scenario.confirmed(scenario.inEast, request(counted, "balance"))).isEqualTo(2L);
+  }
+
+  private void restartEastAfterTheCount(ActorType<?> type) {
+    scenario.cluster.deployUnchecked(new Catalog(List.of(type)));
+    scenario.east.nodes().forEach(it -> it.crash());
+    scenario.east.nodes().forEach(it -> it.start());
+    scenario.world.runForMs(15_000);
   }
 
   private void restAndMove(ActorType<?> first, String second) {
