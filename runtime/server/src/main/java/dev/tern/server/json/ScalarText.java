@@ -21,6 +21,7 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.regex.Matcher;
@@ -40,6 +41,10 @@ final class ScalarText {
   private static final int MAX_CHARS = ScalarCodecs.MAX_DIGITS + 16;
 
   private static final int MAX_PLAIN_SCALE = 100;
+
+  /** After 9999 it has the sign that a parser demands, and {@code toString} leaves out. */
+  private static final DateTimeFormatter YEAR_MONTH =
+      DateTimeFormatter.ofPattern("uuuu-MM", Locale.ROOT);
 
   private ScalarText() {}
 
@@ -89,6 +94,7 @@ final class ScalarText {
       case OffsetTime it -> DateTimeFormatter.ISO_OFFSET_TIME.format(it);
       case OffsetDateTime it -> DateTimeFormatter.ISO_OFFSET_DATE_TIME.format(it);
       case ZonedDateTime it -> DateTimeFormatter.ISO_ZONED_DATE_TIME.format(it);
+      case YearMonth it -> YEAR_MONTH.format(it);
       case null, default -> String.valueOf(value);
     };
   }
