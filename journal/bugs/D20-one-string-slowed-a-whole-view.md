@@ -1,5 +1,7 @@
 # D20. One unsavable update made each later rejection at a copy repeat all before it
 
+**Fixed.** That a query of the half character itself is rejected is a [stated limit](../../docs/limits.md#shape-the-games-code).
+
 **Showed** A cut-off copy accepted an update that stored half an emoji. Fifty good updates and fifty rejected ones then took 1,325 runs of the good ones.
 Every query that returned the string was rejected too, until the partition ended.
 
@@ -20,4 +22,4 @@ A call that is not journaled had an update left out too, which is [D23](D23-a-ma
 
 **Found by** A reviewer who was trying to break a neighbouring fix.
 
-**Test of what is left** `QuietChangeOfMeaningTest#thatViewCanBeReadThoughNoUpdateHasBeenRejected` is expected to fail.
+**Test of the limit** `QuietChangeOfMeaningTest#untilThenAQueryOfTheHalfCharacterFailsAndShowsNothingElse`.

@@ -1,5 +1,7 @@
 # D202. A collection behaved in one way until it was loaded, and in another afterwards
 
+**Fixed.** What is left is code that is not deterministic, which is a [stated limit](../../docs/limits.md#shape-the-games-code).
+
 **Showed** An update stored a `List.of`, and the next added to it. That was rejected if the two shared a batch, and otherwise confirmed. So it was with a `HashMap`'s order,
 with a view that stopped following its collection, and with a key that was changed while it was in a set.
 

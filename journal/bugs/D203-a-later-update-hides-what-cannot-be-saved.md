@@ -1,6 +1,6 @@
 # D203. An update that leaves what cannot be saved is confirmed if a later one of its batch removes that
 
-A limit, which [the manual](../../docs/actors.md#what-can-be-stored-and-sent) states.
+**Closed,** as a [stated limit](../../docs/limits.md#shape-the-games-code).
 
 **Showed** One update stored an instance of a subclass, and the next replaced it. Sent apart, the first was rejected. Sent together, both were confirmed.
 The same goes for a cycle, half a character, a comparator, a map in order of access, a value that a record's constructor would not take again, and a state over the limit.
@@ -17,4 +17,4 @@ The same goes for a cycle, half a character, a comparator, a map in order of acc
 
 The walk between two updates could also look for subclasses, cycles and comparators. It would then visit every object of a class, and the other cases would stay. That was not built.
 
-**Test** `BatchingPropertyTest#norDoesThatToAnUpdateWhichLeavesWhatCannotBeSaved` is expected to fail.
+**Test** `BatchingPropertyTest#anUpdateThatLeavesWhatCannotBeSavedPassesIfItsBatchMendsThat`.

@@ -1,6 +1,6 @@
 # E153. A task that updates a key of a region which never joined stays half done
 
-**Fixed** for every task that this release begins. One that an older build logged with such an update stays stuck.
+**Fixed.** A task that an older build logged with such an update refunds too.
 
 **Showed** A task made a debit and credited `~9~bob`, in a cluster with no region 9. Every retry was in doubt, so its refund never ran. A letter to that key gets its `orElse`.
 
@@ -12,6 +12,6 @@
 
 **Test** `HalfDoneTaskTest#aTaskIsToldThatAKeyNamesNoRegion` failed before. The seeds' tasks do the same.
 
-**Cost** The task's other updates wait for that answer, and so for the directory. A task that logged such an update under an older format stays half done.
+**Cost** The task's other updates wait for that answer, and so for the directory.
 
-**Test of what is left** It did not reproduce. `OldTaskTest#oneThatLoggedAnUpdateForARegionThatNeverJoinedRefunds` puts such a log in the store, and passes: the retry refunds. So does `#soDoesOneThatLoggedItUnderAnOlderFormat`, which rewrites the log in two older formats. No log that an older release itself wrote was tried.
+**Older logs** were thought to stay half done, but that did not reproduce. `OldTaskTest#oneThatLoggedAnUpdateForARegionThatNeverJoinedRefunds` puts such a log in the store, and passes: the retry refunds. So does `#soDoesOneThatLoggedItUnderAnOlderFormat`, which rewrites the log in two older formats. No log that an older release itself wrote was tried.

@@ -1,6 +1,6 @@
 # KN8. An update that is not deterministic can pass both the compiler and the test kit
 
-**Open.**
+**Closed,** as a [stated limit](../../docs/limits.md#shape-the-games-code).
 
 **Found by** A reading of the project's own records.
 
@@ -10,4 +10,4 @@
 
 **Why it is left** No check can decide of all code whether a clock or a die reaches its result, and libraries read both harmlessly, for logs and hashing. A confirmed update is run for good only once, so only a tentative answer can differ.
 
-**Test** `UnreportedChanceTest` has a case that is expected to fail, and one for D202.
+**Test** `UnreportedChanceTest` shows what the compiler sees, and what it does not.

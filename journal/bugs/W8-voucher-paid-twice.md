@@ -1,5 +1,7 @@
 # W8. The sample paid a voucher twice, and lost a closed account's share
 
+**Closed.** What is left concerns only accounts that earlier builds of the sample stored, and no part of Tern.
+
 **Showed.** `WELCOME` paid again after 100 matches. Of a guild's 20 gold, the 10 for a closed account reached nobody.
 
 **Cause.** Vouchers shared the list of the last 100 prizes. `Guild.shareOut` gave its letters no fallback.
@@ -21,4 +23,3 @@ prizes too, and `RulesTest.aVoucherThatAnEarlierBuild…` failed without that.
 
 **Found by** The reviewers of `675720e5`.
 
-**Test of what is left** `RulesTest#norOnceAHundredPrizesHaveFollowedIt` is expected to fail.

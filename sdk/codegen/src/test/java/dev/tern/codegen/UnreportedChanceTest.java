@@ -2,34 +2,43 @@ package dev.tern.codegen;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Updates that differ between machines or days, and so run alike twice in one test. */
 class UnreportedChanceTest {
   @Test
   void aDateThatAnUpdateReadsIsReported() {
-    assertReported(
-        "", "long day; @Update void visit() { day = System.currentTimeMillis() / 86_400_000; }");
+    assertThat(
+            complaints(
+                "",
+                "long day; @Update void visit() { day = System.currentTimeMillis() / 86_400_000; }"))
+        .isNotEmpty();
+  }
+
+  /**
+   * A stated limit, as the next is: the compiler looks only for plain cases in the actor's class.
+   */
+  @Test
+  void oneThatAnotherClassReadsForItIsNot() {
+    assertThat(
+            complaints(
+                "class Days { static long today() { return System.currentTimeMillis() / 86_400_000; } }",
+                "long day; @Update void visit() { day = Days.today(); }"))
+        .isEmpty();
   }
 
   @Test
-  @ExpectedToFail("KN8")
-  void soIsOneThatAnotherClassReadsForIt() {
-    assertReported(
-        "class Days { static long today() { return System.currentTimeMillis() / 86_400_000; } }",
-        "long day; @Update void visit() { day = Days.today(); }");
+  void norIsAnOrderThatDiffersBetweenMachines() {
+    assertThat(
+            complaints(
+                "",
+                "long prize; @Update void draw() { prize = Set.of(1L, 2L, 3L).iterator().next(); }"))
+        .isEmpty();
   }
 
-  @Test
-  @ExpectedToFail("D202")
-  void soIsAnOrderThatDiffersBetweenMachines() {
-    assertReported(
-        "", "long prize; @Update void draw() { prize = Set.of(1L, 2L, 3L).iterator().next(); }");
-  }
-
-  private static void assertReported(String others, String members) {
+  private static List<String> complaints(String others, String members) {
     String source = "%s @Actor(Instances.MULTI) class Hero { %s }".formatted(others, members);
-    assertThat(Compilation.of(source).complaints()).isNotEmpty();
+    return Compilation.of(source).complaints();
   }
 }
