@@ -1,6 +1,6 @@
 # E120. A task that read over 8 MiB between two updates stayed half done
 
-**Fixed** for every task that this release begins. One that an older build logged without its answers stays stuck.
+**Fixed** for every task that this release begins. One that an older build logged without its answers is refused any further step, and each retry is in doubt. Those builds kept no list of unfinished tasks, so it is in none.
 
 **Showed** A task made a debit, read two results of 4.5 MB, and sent a credit into a partition. Each retry was *in doubt*, and blamed the task's code for making other calls. The credit never came.
 
@@ -17,4 +17,4 @@ and a retry can go on from any of them. An update leaves only after the step tha
 
 **Attacked on real processes** Tasks read five results of 4 MB, in turn and at once, two of exactly 4 MiB, and 120 of 100 KB, and then sent an update into a partition. The source was changed, and both nodes were killed. In the one run, each retry finished with the first answers, and applied each update once. A kill between two steps of one split was not aimed at.
 
-**Test of what is left** `OldTaskTest#oneThatWasLoggedWithoutItsLargeAnswersIsFinished` is marked as expected to fail.
+**Test** of such an old log: `OldTaskTest#oneThatWasLoggedWithoutItsLargeAnswersGoesNoFurther`.

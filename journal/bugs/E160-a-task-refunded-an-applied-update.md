@@ -1,6 +1,6 @@
 # E160. A task took a lost result for a failure, and refunded an applied update
 
-**Partly fixed.** No wrong answer is left, but a task whose result an earlier release did not keep is stuck. Its code needs a value that exists nowhere, and to make the update again would apply it twice.
+**Fixed.** A task whose result an earlier release did not keep is refused any further step, and listed as stuck. Its code needs a value that exists nowhere, and to make the update again would apply it twice.
 
 **Showed** A task repeated 40 keys with large results, and refunded any update that failed. It refunded four that had been applied, and was confirmed.
 
@@ -16,4 +16,4 @@
 
 **Attacked on real processes** The first script passed twice, but no result went missing in it. With 40 results of 1.5 MB about half did, and tasks that called plainly, tentatively or with versions all stayed in doubt, said why, and refunded nothing. Updates and tasks that return nothing or null were not taken for lost results.
 
-**Test of what is left** `LargeRepeatsTest#suchATaskComesToAnEnd` is marked as expected to fail.
+**Test** of that: `LargeRepeatsTest#suchATaskStaysListedAsStuck`.

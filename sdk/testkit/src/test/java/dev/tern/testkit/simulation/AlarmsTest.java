@@ -9,6 +9,7 @@ import dev.tern.core.ActorId;
 import dev.tern.core.cluster.RegionClock;
 import dev.tern.core.schema.Catalog;
 import dev.tern.core.shard.HostStats.Event;
+import dev.tern.core.shard.StoreKeys;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.market.ArchiveType;
@@ -135,7 +136,7 @@ final class AlarmsTest {
   /** Spells the version after a term of 30 s in two bytes, and so leaves out what followed it. */
   private static void takeOutChanges(SimStore store, int shard) {
     int changed = 0;
-    for (byte[] key : store.keys(shard, new byte[0])) {
+    for (byte[] key : store.keys(shard, StoreKeys.images(StoreKeys.Role.HOME))) {
       String row = HexFormat.of().formatHex(store.peek(shard, key).orElseThrow());
       String old = row.replaceAll("b0ea01010.", "b0ea018100");
       changed += old.equals(row) ? 0 : 1;

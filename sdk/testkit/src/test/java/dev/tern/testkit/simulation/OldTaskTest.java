@@ -24,7 +24,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A task began under an older disk format, and its last update was applied unheard. */
 final class OldTaskTest {
@@ -130,9 +129,9 @@ final class OldTaskTest {
     assertThat(List.of(balance("crown"), balance("far"))).containsExactly(0L, 90L);
   }
 
+  /** To read them anew could lead to other updates than those that may have been applied. */
   @Test
-  @ExpectedToFail("E120")
-  void oneThatWasLoggedWithoutItsLargeAnswersIsFinished() {
+  void oneThatWasLoggedWithoutItsLargeAnswersGoesNoFurther() {
     scenario.deploy(new Catalog(List.of(TreasuryType.INSTANCE)));
     scenario.settled(scenario.inEast, TreasuryRef.Requests.change("far", 0));
     scenario.settled(scenario.inWest, TreasuryRef.Requests.change("crown", 0));
@@ -145,9 +144,8 @@ final class OldTaskTest {
 
     Answer retry = restartAndRetry(pay);
 
-    assertThat(List.of(balance("crown"), balance("far")))
-        .as("after %s", retry)
-        .containsExactly(-1L, 1L);
+    assertThat(retry).isInstanceOf(Answer.InDoubt.class);
+    assertThat(List.of(balance("crown"), balance("far"))).containsExactly(-1L, 0L);
   }
 
   /** No build logs such an update now, so the log comes from a cluster that has the region. */

@@ -101,6 +101,14 @@ class SchemaChangeIT {
           .isInstanceOf(LocalClusterException.class)
           .hasMessageContaining("The node cannot run")
           .hasMessageContaining("Saver.gold");
+      // And one that drops a value, which it counts through the other two.
+      cluster.local().rollout().stage(List.of(compile(CAREFUL.replace("discarded = ", ""))));
+      assertThatThrownBy(
+              () -> {
+                cluster.local().start("virginia-1");
+                cluster.local().awaitReady("virginia-1");
+              })
+          .hasMessageContaining("Saver.motto, which 12 actors still hold");
       cluster.local().rollout().stage(List.of(first));
       cluster.local().start("virginia-1");
       cluster.local().awaitServing();
