@@ -52,7 +52,8 @@ class StuckTasksIT {
       until("the task's end", () -> rogues.count("Rogue/bo"), count -> count == 1);
       awaitStuck(cluster, 0);
       assertThat(rogues.count("Rogue/di")).isZero();
-      assertThat(cluster.run(check)).contains("drops the task Rogue.relay");
+      assertThat(cluster.attempt(check).output())
+          .contains("drops the task Rogue.relay", "A node would admit it", "call Rogue.relay");
     }
   }
 
