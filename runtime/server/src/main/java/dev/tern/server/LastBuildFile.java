@@ -1,8 +1,10 @@
 package dev.tern.server;
 
 import dev.tern.core.cluster.NodeBuild;
+import dev.tern.server.config.HostConfig;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
@@ -15,12 +17,16 @@ final class LastBuildFile implements NodeBuild {
   private final DataFolder folder;
   private final String last;
   private final long digest;
+  private final boolean mayHaveOldTasks;
+  private final HostConfig.Deploy deploy;
   private final AtomicBoolean marked = new AtomicBoolean();
   private final CompletableFuture<String> refusal = new CompletableFuture<>();
 
-  LastBuildFile(DataFolder folder, long digest) {
-    this.digest = digest;
+  LastBuildFile(DataFolder folder, HostConfig config) {
+    this.digest = BuildDigest.of(config.apps());
+    this.deploy = config.deploy();
     this.folder = folder;
+    this.mayHaveOldTasks = folder.mayHaveOldTasks();
     try {
       this.last = folder.build().orElse("");
     } catch (IOException e) {
@@ -41,6 +47,21 @@ final class LastBuildFile implements NodeBuild {
   @Override
   public long digest() {
     return digest;
+  }
+
+  @Override
+  public Set<String> countedDrops() {
+    return deploy.countedDrops();
+  }
+
+  @Override
+  public boolean typesUnchanged() {
+    return deploy.typesUnchanged();
+  }
+
+  @Override
+  public boolean mayHaveOldTasks() {
+    return mayHaveOldTasks;
   }
 
   @Override

@@ -1,5 +1,7 @@
 package dev.tern.core.cluster;
 
+import java.util.Set;
+
 /** What the process around a host remembers of its builds, and is told of the one it runs. */
 public interface NodeBuild {
   /** For a process that remembers nothing. */
@@ -13,6 +15,21 @@ public interface NodeBuild {
   /** Tells two builds apart even if they store the same schema. */
   default long digest() {
     return 0;
+  }
+
+  /** The dropped names, as in {@code Player.gold}, that the operator has found no actor to hold. */
+  default Set<String> countedDrops() {
+    return Set.of();
+  }
+
+  /** Whether the operator says that this is the last build's source, compiled again. */
+  default boolean typesUnchanged() {
+    return false;
+  }
+
+  /** Whether the node has served no build since disk format 6, or an earlier one. */
+  default boolean mayHaveOldTasks() {
+    return false;
   }
 
   default void admitted(long mark) {}

@@ -12,6 +12,7 @@ import com.nimbusds.jose.jwk.gen.RSAKeyGenerator;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
 import dev.tern.api.Identity;
+import dev.tern.core.call.Role;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Date;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /**
  * Signs tokens with a key kept in a folder, for development and for operators. Players of a real
@@ -99,6 +101,18 @@ public final class TokenIssuer {
     } catch (JOSEException e) {
       throw new IllegalArgumentException(signingKey() + " is damaged; make a new key");
     }
+  }
+
+  /**
+   * Gives a holder of one of Tern's roles a subject that no login service can give out. A player of
+   * the same name would otherwise share its idempotency keys and receipts.
+   */
+  public static Identity apartFromPlayers(Identity identity) {
+    return identity.subject().startsWith(SubjectSpace.OF_OPERATORS)
+            || Stream.of(Role.values()).noneMatch(it -> it.isHeldBy(identity))
+        ? identity
+        : new Identity(
+            SubjectSpace.OF_OPERATORS + identity.subject(), identity.roles(), identity.claims());
   }
 
   public String token(Identity identity, String audience, Duration life) {
