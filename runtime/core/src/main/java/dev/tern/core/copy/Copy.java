@@ -52,7 +52,7 @@ public final class Copy extends Activation {
   private final CopyMemoryUsage footprint;
   private final CopyCallHandler teller;
   private final PushReceiver pushes;
-  private final HeldCalls anteroom;
+  private final HeldCalls anteroom; private final EmptyViewGuard emptyView;
   private final ViewSnapshots snapshots;
   private final CopyHeaderParts headerParts;
 
@@ -78,7 +78,7 @@ public final class Copy extends Activation {
     super(among, type, id);
     this.tasks = tasks;
     age = new PrefixAge(type, dropMark);
-    use = new CopyUse(shard);
+    use = new CopyUse(shard); emptyView = new EmptyViewGuard(shard, id);
     prefix = new ConfirmedPrefix(type, id, host);
     ConfirmedPrefix shown = new ConfirmedPrefix(type, id, host);
     subscription = new Subscription(shard, id);
@@ -202,6 +202,13 @@ public final class Copy extends Activation {
     }
   }
 
+  /** Takes a region's word that it has no update of the actor. */
+  public void isUnusedIn(int region) {
+    emptyView.isUnusedIn(region);
+  }
+
+  EmptyViewGuard emptyView() { return emptyView; }
+
   private void found(Location sequencer) {
     subscription.waitAfresh();
     learn(sequencer);
@@ -219,7 +226,9 @@ public final class Copy extends Activation {
     pushed.riseToFloor();
     subscription.begin(prefix.version());
     subscription.renewIfInDoubt(prefix.version());
-    pushes.settle();
+    if (attempt.isQuery() && prefix.version() == 0 && !subscription.current()) {
+ emptyView.askSoon(this, subscription); }
+ pushes.settle();
     anteroom.enter(attempt);
   }
 

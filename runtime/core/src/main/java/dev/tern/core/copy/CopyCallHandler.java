@@ -38,7 +38,9 @@ record CopyCallHandler(
     RunReadings readings,
     CopyRuns runs) {
 
-  private static final Answer TOO_MANY_STREAMS =
+  private static final int LOOK_AGAIN_MS = 50;
+
+private static final Answer TOO_MANY_STREAMS =
       new Answer.Refused(
           Answer.Cause.OVERLOADED,
           "too many clients and sockets have sent this actor several updates at once lately; share clients, or await each verdict");
@@ -58,7 +60,9 @@ record CopyCallHandler(
     if (attempt.answered()) {
       return;
     }
-    if (attempt.isQuery()) {
+    if (attempt.isQuery() && wouldGuessEmpty(attempt)) {
+ awaitFirstState(attempt);
+ } else if (attempt.isQuery()) {
       receipts.show(attempt, query(attempt));
     } else if (!call.named() && numbered.lookUpWouldStall(call)) {
       attempt.answer(StreamQueues.LOOKUP_GIVEN_UP);
@@ -249,11 +253,33 @@ record CopyCallHandler(
     }
   }
 
+  /** Whether a query would be told that the actor is empty, only because its sequencer is late. */
+  private boolean wouldGuessEmpty(CallAttempt query) {
+    return prefix.version() == 0
+        && !showsTentative(query)
+        && (subscription.current()
+            ? subscription.catchingUp()
+            : !copy.emptyView().allows(subscription.sequencer().region(), false));
+  }
+
+  /** The query waits by itself, so that the copy goes on taking updates. */
+  private void awaitFirstState(CallAttempt query) {
+    if (query.deadlineMs() - shard.host().loop().millis() < 2 * LOOK_AGAIN_MS) {
+      query.answer(EmptyViewGuard.NOT_HEARD);
+    } else {
+      shard.schedule(LOOK_AGAIN_MS, copy.pinned(() -> copy.enter(query)));
+    }
+  }
+
+  private boolean showsTentative(CallAttempt query) {
+    return query.call().view() == View.TENTATIVE && !journal.isEmpty();
+  }
+
   private Answer query(CallAttempt attempt) {
     if (runs.objectionToQuery(attempt) instanceof Answer objection) {
       return objection;
     }
-    boolean tentative = attempt.call().view() == View.TENTATIVE && !journal.isEmpty();
+    boolean tentative = showsTentative(attempt);
     LiveState source = tentative ? view.current() : prefix.live();
     if (source == null) {
       return view.absence();

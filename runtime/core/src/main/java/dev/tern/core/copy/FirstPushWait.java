@@ -18,7 +18,7 @@ final class FirstPushWait {
   private static final long UNTRIED_MS = 3000;
 
   /** Longer than on any healthy link, yet a call made as a partition begins is served in time. */
-  private static final long SILENT_MS = 1000;
+  static final long SILENT_MS = 1000;
 
   private FirstPushWait() {}
 
@@ -50,7 +50,7 @@ final class FirstPushWait {
     return shard.host().servingTime().elapsedMs();
   }
 
-  private static boolean foundDown(Shard shard, int region) {
+  static boolean foundDown(Shard shard, int region) {
     Cluster cluster = shard.host().cluster();
     return cluster.silenceMs(region, shard.number()) >= SILENT_MS
         && (cluster.heardFrom(region) || servedMs(shard) >= UNTRIED_MS);

@@ -292,7 +292,9 @@ public final class StorelessCopy {
     }
     CallMessage.Call call = attempt.call();
     boolean tentative = call.view() == View.TENTATIVE && !accepted.isEmpty();
-    LiveState source = tentative ? view().state() : prefix.live();
+    if (!tentative && glimpse == null && !copy.emptyView().allows(0, true)) {
+ return EmptyViewGuard.NOT_HEARD; }
+ LiveState source = tentative ? view().state() : prefix.live();
     Answer answer = source.unreadable();
     if (answer == null) {
       answer =

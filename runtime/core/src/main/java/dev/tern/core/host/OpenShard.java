@@ -387,7 +387,9 @@ final class OpenShard {
           copy.take(glimpse);
         }
       }
-      default -> passToActor(from, message);
+      case ShardMessage.Unused unused -> {
+ if (copies.active(unused.actor()) instanceof Copy copy) { copy.isUnusedIn(from); } }
+ default -> passToActor(from, message);
     }
   }
 

@@ -152,7 +152,8 @@ public record ShardEnvelope(int from, int to, int shard, CommitStamp postmark, S
         }
         out.writeVarLong(it.epoch()).writeLong(it.askedMs());
       }
-      case Received it -> {
+      case ShardMessage.Unused it -> begin(52, it, out);
+ case Received it -> {
         begin(70, it, out).writeVarLong(it.position()).writeVarLong(it.creditBytes());
         out.writeBoolean(it.dropped()).writeVarLong(it.storeLagMs());
       }
@@ -262,7 +263,8 @@ public record ShardEnvelope(int from, int to, int shard, CommitStamp postmark, S
               in.readBoolean() ? in.readBytes() : null,
               in.readVarLong(),
               in.readLong());
-      case 70 ->
+      case 52 -> new ShardMessage.Unused(ActorId.read(in));
+ case 70 ->
           new Received(
               ActorId.read(in),
               in.readVarLong(),

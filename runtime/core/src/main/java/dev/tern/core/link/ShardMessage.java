@@ -19,7 +19,7 @@ public sealed interface ShardMessage {
    */
   default boolean restsOnNothing() {
     return this instanceof Glance
-        || this instanceof Locate
+        || this instanceof Unused || this instanceof Locate
         || this instanceof Received
         || this instanceof Results;
   }
@@ -165,7 +165,7 @@ public sealed interface ShardMessage {
       implements ToSequencer {}
 
   /**
-   * Asks whichever region has the sequencer for its confirmed state. Any other ignores it.
+   * Asks whichever region has the sequencer for its confirmed state. One that has no update of the actor says that it is {@link Unused}.
    *
    * @param subscription under which the asker's region follows from then on, unless it already does
    * @param version that the asker has, or {@link Step#NO_BASE}
@@ -192,6 +192,9 @@ public sealed interface ShardMessage {
       long epoch,
       long askedMs)
       implements AboutActor {}
+
+  /** Answers a {@link Glance}: no update of the actor has been confirmed in this region. */
+  record Unused(ActorId actor) implements AboutActor {}
 
   /** Follows a large {@link Push}. The receiving shard answers at once, and without its copy. */
   record LinkProbe(ActorId actor, long ticket) implements AboutActor {}

@@ -123,11 +123,19 @@ final class HandoverProtocol {
 
   /** Shows a sequencer's confirmed state. If the sequencer is not here, another region will. */
   void receive(OwnershipRecord home, int from, ShardMessage.Glance glance) {
+ if (isUnused(home, from)) { shard.send(from, new ShardMessage.Unused(home.id())); }
     if (home.sequencer() instanceof Sequencer sequencer) {
       sequencer
           .feed()
           .whenFollowing(from, glance.subscription(), () -> show(home, sequencer, from, glance));
     }
+  }
+
+  /** An actor that this region has given up may still be on its way to one that says so. */
+  private static boolean isUnused(OwnershipRecord home, int asker) {
+    return home.occupied()
+        ? home.describe().version() == 0
+        : !home.recorded() || (!home.handingOver() && home.region() == asker);
   }
 
   private void show(

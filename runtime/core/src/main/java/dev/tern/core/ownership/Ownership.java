@@ -152,7 +152,7 @@ public final class Ownership {
           ShardMessage.Relay _,
           ShardMessage.Relayed _,
           ShardMessage.ToCopy _,
-          ShardMessage.Glimpse _,
+          ShardMessage.Glimpse _, ShardMessage.Unused _,
           ShardMessage.AwaitJournals _,
           ShardMessage.JournalsResolved _,
           ShardMessage.FetchEstate _,
