@@ -1,5 +1,6 @@
 package dev.tern.core.effects;
 
+import dev.tern.core.state.RecordedUpdates;
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
@@ -351,6 +352,54 @@ public final class ActorEffects {
     want();
   }
 
+  /** Whether a reminder must run before any call does. Its alarm may be far behind others. */
+  public boolean hasOverdueReminders() {
+    return isHosted && !retired && agenda.overdueSinceMs(true) != Reminders.NONE_OVERDUE;
+  }
+
+  /**
+   * Runs and saves those reminders. The running state must be the saved one.
+   *
+   * @return false if some are left for a later turn
+   */
+  public boolean runOverdueReminders() {
+    if (!hasOverdueReminders() || pauseMs() > 0 || seat.live().unwritable() != null) {
+      return true;
+    }
+    beganNanos = shard.host().loop().nanos();
+    ringIfOverdue();
+    rung = own.fireReminders(rungAtMs);
+    wanted |= rung;
+    save();
+    pursue();
+    shard.host().slowCalls().spend(beganNanos);
+    return !rung;
+  }
+
+  /**
+   * For a sequencer: whether a reminder has yet to run that was due when a batch's last update was
+   * made. If so, it gets the next turn. Ticks do not count, or a busy actor would be saved for each.
+   */
+  public boolean holdsUp(RecordedUpdates batch) {
+    long dueMs = isHosted && !retired ? agenda.overdueSinceMs(false) : Reminders.NONE_OVERDUE;
+    if (dueMs == Reminders.NONE_OVERDUE) {
+      return false;
+    }
+    boolean[] anyLater = {false};
+    batch.forEach((update, _) -> anyLater[0] |= update.wallMs() >= dueMs);
+    if (anyLater[0] && !rung) {
+      remindersAreDue();
+    }
+    return anyLater[0];
+  }
+
+  private void ringIfOverdue() {
+    if (!rung && hasOverdueReminders()) {
+      rung = true;
+      rungAtMs = wallMs();
+    }
+  }
+
   /**
    * Whether letters, ticks or trades are under way, so that {@link #pursue} should be called now
    * and then.
@@ -475,7 +524,7 @@ public final class ActorEffects {
     shard.host().slowCalls().spend(beganNanos);
   }
 
-  private void runDue() {
+  private void runDue() { ringIfOverdue();
     boolean due = rung || timers.anyDue() || !letterbox.isEmpty() || !presence.isEmpty();
     Answer.Refused unwritable = due && pauseMs() == 0 ? seat.live().unwritable() : null;
     if (due && (seat.decodingStopped() || pauseMs() > 0)) {
@@ -499,7 +548,7 @@ public final class ActorEffects {
     }
     unsaved |= own.fireTimers(timers);
     unsaved |= presence.admit();
-    if (!letterbox.isEmpty()) {
+if (!rung && !letterbox.isEmpty()) {
       if (letterbox.open(turns, seat.location().era(), this::roomBytesFor)) {
         take(mailbag.setLettersAside(seat.live().takeEffects(), 0), seat.live());
       }

@@ -29,7 +29,9 @@ import org.jspecify.annotations.Nullable;
  * has {@link TimerRoom}, which it asks for at each update. With none, it has an alarm.
  */
 final class Reminders {
-  private static final long NO_ALARM = 0;
+  static final long NONE_OVERDUE = Long.MAX_VALUE;
+
+private static final long NO_ALARM = 0;
 
   /** A tick waits out a step back of the clock that is smaller than this. */
   private static final long CLOCK_SLACK_MS = 100;
@@ -174,6 +176,25 @@ final class Reminders {
 
   @Nullable Reminder firstAfter(@Nullable Reminder passed) {
     return passed != null ? byTime.higher(passed) : byTime.isEmpty() ? null : byTime.first();
+  }
+
+  /**
+   * The time of the earliest reminder that waits only for its alarm or timer to be heard, or {@link
+   * #NONE_OVERDUE}. One that could not run has put its alarm off.
+   */
+  long overdueSinceMs(boolean ticksToo) {
+    if (byTime.isEmpty()) {
+      return NONE_OVERDUE;
+    }
+    long nowMs = shard.host().regionClock().nowMs();
+    if ((runsOnTimer() ? timerMs : alarmMs) > nowMs) {
+      return NONE_OVERDUE;
+    }
+    Reminder due = dueAfter(null, nowMs);
+    while (due != null && due.isTick() && !ticksToo) {
+      due = dueAfter(due, nowMs);
+    }
+    return due == null ? NONE_OVERDUE : due.dueMs();
   }
 
   boolean hasAlarmAt(long wallMs) {

@@ -1,5 +1,6 @@
 package dev.tern.core.ownership;
 
+import dev.tern.core.sequencer.UpdateBatch;
 import dev.tern.api.Instances;
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Answer;
@@ -83,6 +84,9 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
 
   /** Whether the queued calls wait for {@link SlowCalls}. */
   private boolean delayed;
+
+  /** Whether they wait for overdue reminders, of which there were too many for one turn. */
+  private boolean awaitsReminders;
 
   /** What the calls of the last run of several took, without the encoding that they shared. */
   private long nanosACall;
@@ -277,8 +281,8 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
     if (sequencer != null) {
       sequencer.retire();
     }
-    runQueued();
-    refuseQueued();
+    if (!hasOverdueReminders()) { runQueued(); }
+ refuseQueued();
     // An accepted loss may have taken its first letters, whose numbers it must skip all the same.
     if (affairs != null || shard.acceptedLosses() > 0) {
       openAffairs().retire();
@@ -353,9 +357,7 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
   }
 
   @Override
-  public void published() {
-    runQueued();
-    if (affairs != null) {
+  public void published() { awaitsReminders = false; runQueued(); if (affairs != null && !awaitsReminders) {
       affairs.attend();
     }
     if (repairs != null) {
@@ -435,7 +437,7 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
       return;
     }
     SlowCalls slow = shard.host().slowCalls();
-    if (attempt.isQuery() && queued.isEmpty() && sequencer == null && !slow.delays(attempt)) {
+    if (attempt.isQuery() && queued.isEmpty() && sequencer == null && !slow.delays(attempt) && !hasOverdueReminders()) {
       long beganNanos = shard.host().loop().nanos();
       if (live().unreadable() instanceof Answer refusal) {
         decodingStopped();
@@ -567,8 +569,23 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
     return attempts;
   }
 
+  private boolean hasOverdueReminders() {
+    return affairs != null && affairs.hasOverdueReminders();
+  }
+
+  @Override
+  public boolean awaitsReminder(UpdateBatch batch) {
+    return affairs != null && affairs.holdsUp(batch);
+  }
+
   private void runTimed() {
-    List<CallAttempt> attempts = queued.isEmpty() || isHeld() ? List.of() : takeQueued();
+    if (queued.isEmpty() || isHeld() || awaitsReminders) { return; }
+    if (affairs != null && !affairs.runOverdueReminders()) {
+      awaitsReminders = true;
+      shard.afterCommit(home.pinned(this::requestAttention));
+      return;
+    }
+    List<CallAttempt> attempts = takeQueued();
     if (!attempts.isEmpty()) {
       long beganNanos = shard.host().loop().nanos();
       ReplayingRunner passes = new ReplayingRunner(shard, id, LONGEST_PASS_NANOS);

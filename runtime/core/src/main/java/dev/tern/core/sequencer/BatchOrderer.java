@@ -50,6 +50,9 @@ final class BatchOrderer {
 
     /** Says that there is something new to save. */
     void request();
+
+/** Says that ordering waits for the save that has been asked for. */
+void hurry();
   }
 
   private final Shard shard;
@@ -287,6 +290,7 @@ final class BatchOrderer {
   }
 
   private boolean ready(CopyProgress follower, UpdateBatch next) {
+ if (seat.awaitsReminder(next)) { saver.hurry(); return false; }
     return next.first() < follower.awaitsBuildAt
         && verdicts.hasRoomFor(follower)
         && !condemned.holdUp(next)

@@ -48,6 +48,9 @@ public final class Sequencer {
     /** The saved state's undelivered letters. Failures from before a region's return are void. */
     DeliveryProgress departures(long returnedAtMs);
 
+    /** Whether a reminder must run before the batch does. It then asks for a publication. */
+    boolean awaitsReminder(UpdateBatch batch);
+
     /** Says that the running state and the saved one are, for this turn, the same. */
     void published();
   }
@@ -96,9 +99,9 @@ public final class Sequencer {
 
           @Override
           public void request() {
-            requestSave();
-          }
-        };
+            requestSave(); }
+
+ @Override public void hurry() { if (publicationWanted) { pace.hurry(); } } };
     this.orderer = new BatchOrderer(shard, activation, seat, feed, verdicts, room, saver);
   }
 
