@@ -75,7 +75,7 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
   private final SlowClientBuffers.Share share;
   private final UnparsedBytes unparsed;
   private final SocketPulse pulse;
-  private final Runnable expectPong;
+  
   private final SocketSession session;
   private final OpenSockets among;
 
@@ -105,8 +105,7 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
     this.share = share;
     SocketToken token = new SocketToken(channel, loop, door.doorman());
     reads.onStranger(token::finishNow);
-    this.pulse = new SocketPulse(channel, loop);
-    this.expectPong = reads::expectPong;
+    this.pulse = new SocketPulse(channel, loop, reads::expectPong);
     this.session = new SocketSession(this, door, token, pulse, admits, reads);
     this.among = door.open();
     this.unparsed = unparsed;
@@ -226,7 +225,7 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
     idleLooks = 0;
     heardInPeriod = loop.heardFromPlayer(heardInPeriod);
     unparsed.parsed(frame);
-    pulse.heardMessage();
+    pulse.heardFrame();
     switch (frame) {
       case WebSocketFrame _ when session.lapsed() -> closeLapsed();
       case TextWebSocketFrame _ -> {
@@ -242,13 +241,8 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
         channel.write(new PongWebSocketFrame(frame.content().retain()), channel.voidPromise());
         flushSoon();
       }
-      case PongWebSocketFrame _ -> {
-        // One with a payload answers a marker.
-        if (!frame.content().isReadable()) {
-          pulse.heardPong();
-        }
-      }
-      case CloseWebSocketFrame _ -> close(WebSocketCloseStatus.NORMAL_CLOSURE, "");
+      case PongWebSocketFrame _ -> pulse.heardPong(frame.content());
+case CloseWebSocketFrame _ -> close(WebSocketCloseStatus.NORMAL_CLOSURE, "");
       default -> close(WebSocketCloseStatus.INVALID_MESSAGE_TYPE, "send JSON, as text");
     }
   }
@@ -285,7 +279,7 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
       frame.writeBytes(start).writeBytes(object, 1, object.length - 1);
       wire.write(frame, wire.voidPromise());
       writtenSinceLook = true;
-      pulse.wroteMessage(object.length, expectPong);
+      pulse.wroteMessage(object.length);
     }
   }
 

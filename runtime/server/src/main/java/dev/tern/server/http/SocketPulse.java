@@ -1,5 +1,6 @@
 package dev.tern.server.http;
 
+import io.netty.buffer.ByteBuf;
 import dev.tern.core.caller.OpenWatch;
 import dev.tern.core.port.Loop;
 import io.netty.buffer.Unpooled;
@@ -16,8 +17,9 @@ import java.util.Map;
  * <p>A sign is dated no later than it can have been sent, or a node that was paused would take all
  * that it then reads for new.
  *
- * <p>A ping waits behind all that a slow client has yet to read. So <i>markers</i>, pings with a
- * payload, are strewn among the messages. Their pongs count as any message from the client does.
+ * <p>A client may skip pongs (RFC 6455, 5.5.3), so no ping waits for the one before. Each bears the
+ * number of the latest beat. A ping waits behind all that a slow client has yet to read, so more of
+ * them, the <i>markers</i>, are strewn among the messages.
  */
 final class SocketPulse {
   private static final long PING_EVERY_MS = 4000;
@@ -30,42 +32,34 @@ final class SocketPulse {
 
   private final Channel channel;
   private final Loop loop;
+  private final Runnable pinged;
   private final Map<Long, OpenWatch> watches = new HashMap<>(0);
 
-  /** A client that never has is taken to be alive for as long as its connection is. */
-  private boolean answersPings;
-
-  private boolean hasPinged;
-  private boolean owesPong;
+  private boolean marking;
   private boolean sentSinceBeat;
   private boolean beating;
-  private long pingedAtMs;
+  private byte beatNumber;
   private long beatAtMs;
   private long aliveAtMs;
   private long unmarkedBytes;
   private int unmarkedMessages;
 
-  SocketPulse(Channel channel, Loop loop) {
+  /** {@code pinged} runs for each ping. */
+  SocketPulse(Channel channel, Loop loop, Runnable pinged) {
     this.channel = channel;
     this.loop = loop;
-    this.aliveAtMs = loop.millis();
-    this.beatAtMs = aliveAtMs;
+    this.pinged = pinged;
   }
 
-  /** Do so before the greeting is answered, and the pong comes before the first watch. */
-  void ping() {
-    hasPinged = true;
-    owesPong = true;
-    pingedAtMs = loop.millis();
-    channel.writeAndFlush(new PingWebSocketFrame(), channel.voidPromise());
+  /** Call this at the greeting: what is written before a watch of presence holds up its pings too. */
+  void beginMarking() {
+    marking = true;
   }
 
   void add(long id, OpenWatch watch) {
     watches.put(id, watch);
     aliveAtMs = loop.millis();
-    if (answersPings) {
-      watch.wasAliveAt(aliveAtMs);
-    }
+    watch.wasAliveAt(aliveAtMs);
     if (!beating) {
       beatLater();
     }
@@ -75,12 +69,9 @@ final class SocketPulse {
     watches.remove(id);
   }
 
-  /**
-   * Writes a marker if one is due, for the caller to flush. What is written before a watch of
-   * presence can hold up its pings too.
-   */
-  void wroteMessage(int bytes, Runnable whenMarked) {
-    if (!hasPinged && watches.isEmpty()) {
+  /** Writes a marker if one is due, for the caller to flush. */
+  void wroteMessage(int bytes) {
+    if (!marking) {
       return;
     }
     unmarkedBytes += bytes;
@@ -88,24 +79,19 @@ final class SocketPulse {
     if (unmarkedBytes >= MARK_EVERY_BYTES || unmarkedMessages >= MARK_EVERY_MESSAGES) {
       unmarkedBytes = 0;
       unmarkedMessages = 0;
-      whenMarked.run();
-      channel.write(
-          new PingWebSocketFrame(Unpooled.wrappedBuffer(new byte[] {'m'})), channel.voidPromise());
+      writePing();
     }
   }
 
-  void heardMessage() {
+  /** Any frame counts, at the next beat. */
+  void heardFrame() {
     sentSinceBeat = true;
   }
 
-  void heardPong() {
-    if (owesPong) {
-      owesPong = false;
-      answersPings = true;
-      showLife(pingedAtMs);
-      if (beatAtMs > pingedAtMs) {
-        ping();
-      }
+  /** A pong to a ping of the latest beat counts at once. */
+  void heardPong(ByteBuf payload) {
+    if (payload.readableBytes() == 1 && payload.getByte(payload.readerIndex()) == beatNumber) {
+      showLife(beatAtMs);
     }
   }
 
@@ -114,28 +100,37 @@ final class SocketPulse {
     if (watches.isEmpty()) {
       return;
     }
-    long lastBeatAtMs = beatAtMs;
-    boolean hasSent = sentSinceBeat;
-    beatLater();
-    if (!owesPong) {
-      ping();
-    } else if (answersPings && hasSent) {
-      // The ping may wait behind large values.
-      showLife(lastBeatAtMs);
-    } else if (answersPings && lastBeatAtMs - aliveAtMs > LONGEST_SILENCE_MS) {
-      channel.close();
+    if (sentSinceBeat) {
+      showLife(beatAtMs);
     }
+    if (beatAtMs - aliveAtMs > LONGEST_SILENCE_MS) {
+      channel.close();
+      return;
+    }
+    beatLater();
+    writePing();
+    channel.flush();
   }
 
   private void beatLater() {
     beating = true;
     sentSinceBeat = false;
+    beatNumber++;
     beatAtMs = loop.millis();
     loop.scheduleMs(PING_EVERY_MS, this::beat);
   }
 
+  private void writePing() {
+    pinged.run();
+    channel.write(
+        new PingWebSocketFrame(Unpooled.wrappedBuffer(new byte[] {beatNumber})),
+        channel.voidPromise());
+  }
+
   private void showLife(long atMs) {
-    aliveAtMs = Math.max(aliveAtMs, atMs);
-    watches.values().forEach(it -> it.wasAliveAt(aliveAtMs));
+    if (atMs > aliveAtMs) {
+      aliveAtMs = atMs;
+      watches.values().forEach(it -> it.wasAliveAt(atMs));
+    }
   }
 }

@@ -231,7 +231,7 @@ final class SocketSession {
     }
     heartbeatId.ifPresent(socket::beatUnder);
     if (door.actors().hasPresence()) {
-      pulse.ping();
+      pulse.beginMarking();
     }
     take(
         id,

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when a WebSocket is read. It charges for every frame, pings and fragments too, before
- * anything parses it. Only the pongs to the markers of {@link SocketPulse} are free.
+ * anything parses it. Only the pongs to the pings of {@link SocketPulse} are free.
  */
 final class SocketThrottle extends ChannelInboundHandlerAdapter {
   /**

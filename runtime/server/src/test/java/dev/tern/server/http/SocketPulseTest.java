@@ -1,5 +1,6 @@
 package dev.tern.server.http;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.core.caller.OpenWatch;
@@ -18,34 +19,31 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 final class SocketPulseTest {
   private final EmbeddedChannel channel = new EmbeddedChannel();
   private final OneTimerLoop loop = new OneTimerLoop();
-  private final SocketPulse pulse = new SocketPulse(channel, loop);
+  private final SocketPulse pulse = new SocketPulse(channel, loop, () -> {});
   private final List<Long> signsMs = new ArrayList<>();
 
   SocketPulseTest() {
-    pulse.ping();
+    pulse.beginMarking();
   }
 
   @Test
   void aPongShowsLifeAsOfItsPingAndSilenceShowsNone() {
-    pulse.heardPong();
     watch();
-
     loop.runTimer(3);
     assertThat(signsMs).containsExactly(0L);
-    pulse.heardPong();
-    pulse.heardPong();
 
-    assertThat(signsMs).containsExactly(0L, 4000L, 12_000L);
-    assertThat(channel.outboundMessages()).hasSize(3);
+    read(2);
+    assertThat(signsMs).as("after the pongs to earlier beats").containsExactly(0L);
+    read(1);
+    assertThat(signsMs).containsExactly(0L, 12_000L);
+    assertThat(channel.outboundMessages()).isEmpty();
   }
 
   @Test
   void messagesShowLifeWhileAPingIsHeldUp() {
-    pulse.heardPong();
     watch();
     loop.runTimer(1);
-
-    pulse.heardMessage();
+    pulse.heardFrame();
     loop.runTimer(2);
 
     assertThat(signsMs).containsExactly(0L, 4000L);
@@ -53,22 +51,34 @@ final class SocketPulseTest {
 
   @Test
   void aSocketIsClosedAfterAMinuteOfSilence() {
-    pulse.heardPong();
     watch();
-
     loop.runTimer(15);
     assertThat(channel.isOpen()).isTrue();
+
     loop.runTimer(2);
     assertThat(channel.isOpen()).isFalse();
+    assertThat(signsMs).as("of a client that has never answered a ping").containsExactly(0L);
   }
 
-  @Test
-  void aClientThatHasNeverAnsweredAPingIsNotHeldToThem() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aClientThatAnswersOnlyOneOfSeveralPingsGoesOnShowingLife(boolean theLatest) {
     watch();
+    push(16, 50);
+    loop.runTimer(1);
+    push(16, 50);
+    List<Object> pings =
+        channel.outboundMessages().stream().filter(PingWebSocketFrame.class::isInstance).toList();
+    channel.outboundMessages().clear();
+    channel.outboundMessages().add(theLatest ? pings.getLast() : pings.getFirst());
+    read(1);
 
-    loop.runTimer(100);
-
-    assertThat(signsMs).isEmpty();
+    for (int beat = 0; beat < 30; beat++) {
+      loop.runTimer(1);
+      read(1);
+      assertThat(signsMs.getLast()).isEqualTo(loop.millis());
+    }
+    assertThat(signsMs).contains(4000L);
     assertThat(channel.isOpen()).isTrue();
   }
 
@@ -76,7 +86,6 @@ final class SocketPulseTest {
   @CsvSource({"4000, 8, 0", "50, 20, 0", "4000, 8, 500"})
   void aClientThatFallsEverFurtherBehindShowsLifeUntilItStopsReading(
       int bytes, int readsPerBeat, int backlog) {
-    read(1);
     push(backlog, bytes);
     watch();
 
@@ -93,27 +102,27 @@ final class SocketPulseTest {
     assertThat(signsMs).isEmpty();
   }
 
+  /** Its next ping lies behind 16 KiB, and until then it sends what a dead client would. */
   @Test
-  @ExpectedToFail("C2101")
-  void soDoesOneThatReadsOneValueABeat() {
-    aClientThatFallsEverFurtherBehindShowsLifeUntilItStopsReading(4000, 1, 0);
-  }
-
-  @Test
-  @ExpectedToFail("C902")
-  void aClientThatHasNeverAnsweredAPingDoesNotStayPresentForGood() {
+  void oneThatReadsLessThanAMarkersWorthLooksSilentUntilItReachesAPing() {
     watch();
+    push(80, 4000);
+    for (int beat = 0; beat < 5; beat++) {
+      read(1);
+      loop.runTimer(1);
+    }
+    assertThat(signsMs).containsExactly(0L);
 
-    loop.runTimer(1000);
-
-    assertThat(channel.isOpen() && signsMs.isEmpty()).isFalse();
+    read(1);
+    loop.runTimer(1);
+    assertThat(signsMs).containsExactly(0L, 20_000L);
   }
 
   @Test
   void anApplicationWithoutPresenceSendsNoMarkers() {
     EmbeddedChannel unpinged = new EmbeddedChannel();
 
-    new SocketPulse(unpinged, loop).wroteMessage(1 << 20, () -> {});
+    new SocketPulse(unpinged, loop, () -> {}).wroteMessage(1 << 20);
 
     assertThat(unpinged.flushOutbound().outboundMessages()).isEmpty();
   }
@@ -121,17 +130,14 @@ final class SocketPulseTest {
   private void push(int messages, int bytes) {
     for (int i = 0; i < messages; i++) {
       channel.writeOutbound("a value");
-      pulse.wroteMessage(bytes, () -> {});
-    }
+      pulse.wroteMessage(bytes); }
+ channel.flush();
   }
 
   private void read(int frames) {
     for (int i = 0; i < frames; i++) {
       if (channel.outboundMessages().poll() instanceof PingWebSocketFrame ping) {
-        pulse.heardMessage();
-        if (!ping.content().isReadable()) {
-          pulse.heardPong();
-        }
+        pulse.heardFrame(); pulse.heardPong(ping.content());
       }
     }
   }
