@@ -304,7 +304,7 @@ public final class AuthorizedConnection implements CallerPeer {
       case Await it when scope.isShared() -> it;
       case Await it ->
           new Await(
-              it.watch(), it.question(), it.seen(), Audience.of(CallerNames.of(pass.identity())));
+              it.watch(), it.question(), it.seen(), Audience.of(CallerNames.of(pass.identity())), it.askedMs());
     };
   }
 

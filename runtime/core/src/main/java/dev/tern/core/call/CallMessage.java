@@ -358,8 +358,9 @@ public sealed interface CallMessage extends Message {
    * acknowledged: send it again after each change, and every {@link #RENEW_MS}.
    *
    * @param watch a random number that names the watch; a later request replaces an earlier one
-   */
-  record Await(long watch, WatchKey question, WatchCursor seen, Audience audience) implements Ask {
+   * @param askedMs by any clock of the sender, which the change repeats
+ */
+  record Await(long watch, WatchKey question, WatchCursor seen, Audience audience, long askedMs) implements Ask {
     public static final long RENEW_MS = 5000;
 
     /** How long a host keeps a watcher that has stopped repeating it. */
@@ -368,7 +369,7 @@ public sealed interface CallMessage extends Message {
     private static final long ROUND_MS = 125;
 
     public Await(long watch, WatchKey question, WatchCursor seen) {
-      this(watch, question, seen, Audience.UNNAMED);
+      this(watch, question, seen, Audience.UNNAMED, 0);
     }
 
     /**
@@ -395,8 +396,15 @@ public sealed interface CallMessage extends Message {
     }
   }
 
-  /** A value of a watch, or with any other answer, the end of it at this host. */
-  record Change(long watch, Answer answer, WatchCursor mark) implements CallMessage {
+  /**
+   * A value of a watch, or with any other answer, the end of it at this host.
+   *
+   * @param askedMs that of the {@link Await} which a value answers. It left the host no earlier.
+   */
+  record Change(long watch, Answer answer, WatchCursor mark, long askedMs) implements CallMessage {
+    public Change(long watch, Answer answer, WatchCursor mark) { this(watch, answer, mark, 0); }
+
+
     public static Change ending(long watch, Answer failure) {
       return new Change(watch, failure, WatchCursor.START);
     }
@@ -441,11 +449,11 @@ public sealed interface CallMessage extends Message {
       case Await it -> {
         it.question().write(out.writeByte(20).writeLong(it.watch()));
         it.seen().write(out);
-        it.audience().write(out);
+        it.audience().write(out); out.writeVarLong(it.askedMs());
       }
       case Change it -> {
         AnswerCodec.writeForCaller(it.answer(), out.writeByte(21).writeLong(it.watch()));
-        it.mark().write(out);
+        it.mark().write(out); out.writeVarLong(it.askedMs());
       }
       case Limited _ -> out.writeByte(8);
       case Run it -> RunCodec.writeCalls(it.calls(), out.writeByte(6));
@@ -479,8 +487,8 @@ public sealed interface CallMessage extends Message {
       case 7 -> new Replies(RunCodec.readReplies(in));
       case 8 -> new Limited();
       case 20 ->
-          new Await(in.readLong(), WatchKey.read(in), WatchCursor.read(in), Audience.read(in));
-      case 21 -> new Change(in.readLong(), AnswerCodec.read(in), WatchCursor.read(in));
+          new Await(in.readLong(), WatchKey.read(in), WatchCursor.read(in), Audience.read(in), in.readVarLong());
+      case 21 -> new Change(in.readLong(), AnswerCodec.read(in), WatchCursor.read(in), in.readVarLong());
       default -> throw new Malformed("unknown kind of call message");
     };
   }

@@ -111,6 +111,9 @@ final class ClientWatches {
     final Consumer<Change> tell;
     WatchCursor seen;
 
+    /** The {@linkplain Shared#ageMs age} of the shared watch when it joined. */
+    final long joinedMs;
+
     /** A mark of its own that was ahead of the host, and that the actor proved to have reached. */
     WatchCursor checked = WatchCursor.START;
 
@@ -121,7 +124,7 @@ final class ClientWatches {
       this.shared = shared;
       this.caller = caller;
       this.seen = seen;
-      this.tell = tell;
+      this.tell = tell; this.joinedMs = shared.ageMs();
     }
 
     @Override
@@ -164,7 +167,7 @@ final class ClientWatches {
     private long aliveAtMs = Long.MIN_VALUE;
     private long awaitedAtMs = Long.MIN_VALUE;
 
-    private long latestAtMs;
+    private final long beganAtMs = loop.millis();
 
     private boolean someAhead;
     private boolean checking;
@@ -207,14 +210,10 @@ final class ClientWatches {
           Math.clamp(silentMs, 0, Integer.MAX_VALUE));
     }
 
-    /**
-     * A host is as silent in a partition as when nothing changes. So a newcomer is not given an old
-     * value, and the host is asked to send its own again.
-     */
-    void welcome(Listener listener) {
-      if (latest != null
-          && audience.contains(listener)
-          && (loop.millis() - latestAtMs > Await.RENEW_MS || !offer(listener, latest))) {
+    long ageMs() { return loop.millis() - beganAtMs; }
+
+void welcome(Listener listener) {
+      if (latest != null && audience.contains(listener) && !offer(listener, latest)) {
         askForAnyNewer();
         await();
       }
@@ -263,7 +262,7 @@ final class ClientWatches {
       valueBytes += growthBytes;
       large.note(this, bytes);
       latest = change;
-      latestAtMs = loop.millis();
+      
       seen = change.mark();
       for (Listener listener : List.copyOf(audience)) {
         if (audience.contains(listener) && !offer(listener, change)) {
@@ -272,8 +271,13 @@ final class ClientWatches {
       }
     }
 
-    /** Returns whether the listener needs no later value to be up to date. */
+    /**
+     * Returns whether the listener needs no later value to be up to date. A host is as silent in a
+     * partition as when nothing changes, and a push may have waited one out. So a newcomer is given
+     * only a value that was lately asked for.
+     */
     private boolean offer(Listener listener, Change change) {
+      if (listener.joinedMs - change.askedMs() > Await.RENEW_MS) { return false; }
       someAhead |= listener.seen.version() > change.mark().version();
       if (!change.mark().undoes(listener.seen)) {
         return listener.offer(change);
@@ -299,7 +303,7 @@ final class ClientWatches {
       boolean wanted = !audience.isEmpty();
       if (wanted) {
         awaitedAtMs = loop.millis();
-        host = courier.send(shard(), new Await(id, question, seen, describeAudience()));
+        host = courier.send(shard(), new Await(id, question, seen, describeAudience(), ageMs()));
         awaitAfter(host == null ? RETRY_MS * 1_000_000 : Await.untilRenewalNanos(loop.nanos()));
         checkThoseAhead();
       }

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * Holds a copy's tentative answers until the updates that they show would outlive this host. They
  * wait for the journal, and only if that is late do they make do with a neighbour's memory. An
  * update that {@linkplain UnjournaledKeys#onlyTheStoreCanPlace only the store can place} waits on
- * alone, unless the store is away, or is slow while another region can keep a note of its key.
+ * alone, unless the store is away.
  *
  * <p>If no neighbour can hold them, they leave once the store proves slow. It does so if it passes
  * a fence check while their commit is overdue. Amid silence the fault may be this host's own, and
@@ -101,12 +101,6 @@ final class TentativeAnswers {
       return withNeighbour
           || (offered && nowMs >= hurryAtMs)
           || (declined && (storeProvedSlow || shard.pipeline().slow() || storeIsOfNoUse(nowMs)));
-    }
-
-    boolean mayLeaveUnplaced(long nowMs) {
-      return storeIsOfNoUse(nowMs)
-          || (shard.pipeline().slow()
-              && shard.host().unjournaledKeys().canBeNotedAbroad(shard.number()));
     }
 
     boolean storeIsOfNoUse(long nowMs) {
@@ -306,7 +300,7 @@ final class TentativeAnswers {
       }
     }
     while (awaitingStore.peek() instanceof Group oldest
-        && (oldest.journaled() || (oldest.mayLeaveUnplaced(nowMs) && shard.lease().held()))) {
+        && (oldest.journaled() || (oldest.storeIsOfNoUse(nowMs) && shard.lease().held()))) {
       awaitingStore.remove();
       oldest.send(oldest.heldForStore);
     }

@@ -89,11 +89,6 @@ public final class UnjournaledKeys {
     return update.position() == null && concern(update);
   }
 
-  /** Whether another region seems to be in reach, to keep the notes of this shard. */
-  public boolean canBeNotedAbroad(int shard) {
-    return !ownersAbroad(shard).isEmpty();
-  }
-
   /**
    * Call it before an update gets a tentative answer that has not waited for the journal. Returns
    * the hash that it has noted, or null if the update needs no note.

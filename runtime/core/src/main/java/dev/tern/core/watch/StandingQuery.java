@@ -49,7 +49,7 @@ final class StandingQuery {
   private static final class Watcher {
     WatchCursor seen = WatchCursor.START;
     @Nullable Consumer<Change> waiting;
-    long heardAtMs;
+    long heardAtMs; long askedMs;
 
     /** Null if it is another region's topic. */
     @Nullable Audience audience;
@@ -135,7 +135,7 @@ final class StandingQuery {
     Watcher watcher = watchers.computeIfAbsent(await.watch(), _ -> new Watcher());
     waiting += watcher.waiting == null ? 1 : 0;
     watcher.waiting = tell;
-    watcher.seen = await.seen();
+    watcher.seen = await.seen(); watcher.askedMs = await.askedMs();
     nameBytes = Math.max(nameBytes, await.audience().first().length());
     watcher.audience = ofClient ? await.audience() : null;
     watcher.heardAtMs = loop.millis();
@@ -319,7 +319,7 @@ final class StandingQuery {
       tell.accept(
           undone
               ? Change.ending(watch, WatchCursor.UNDONE)
-              : new Change(watch, value.answer(), mark));
+              : new Change(watch, value.answer(), mark, watcher.askedMs));
     }
   }
 

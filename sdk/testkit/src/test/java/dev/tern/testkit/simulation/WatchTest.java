@@ -193,7 +193,7 @@ final class WatchTest {
   }
 
   @Test
-  @ExpectedToFail(value = "C4107", withExceptions = AssertionError.class)
+  
   void evenIfItWasHeldUpOnItsWayToTheClient() {
     append(west, 1);
     // Only some connections hold what a cut stops.
