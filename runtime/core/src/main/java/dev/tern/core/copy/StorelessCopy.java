@@ -232,8 +232,8 @@ public final class StorelessCopy {
     if (view == null && !stuck && awaitedLongEnough() && neverShown()) {
       view = StorelessView.of(loop, prefix.instantiate(), List.of());
     }
-    boolean mayShow = !floor.awaitsNeighbour() || aCallIsShortOfTime();
-    if (view != null && shard.lease().uncontested() && mayShow) {
+    
+    if (view != null && shard.lease().uncontested() && !floor.awaitsNeighbour()) {
       List<CallAttempt> due = List.copyOf(waiting);
       waiting.clear();
       for (CallAttempt attempt : due) {

@@ -91,6 +91,10 @@ final class ActorRoutes {
     }
   }
 
+  boolean isQuery(RequestTarget call) {
+    return method(call.path().get(2), call.path().get(4)).kind() == ActorMethod.Kind.QUERY;
+  }
+
   /** The call that a target names, whether it came in a URL or over a socket. */
   Request request(
       VerifiedToken pass,

@@ -155,6 +155,15 @@ final class LoadShedder {
     return respond;
   }
 
+  /** The same response, to a call that changes nothing and so is never in doubt. */
+  static Response toRead(Response response) {
+    return gaveUp(response) ? BEHIND : response;
+  }
+
+  static boolean gaveUp(Response response) {
+    return OUT_OF_TIME.equals(response);
+  }
+
   private void lookAfter(long delayMs) {
     long setAtMs = loop.millis();
     loop.scheduleMs(delayMs, () -> look(setAtMs + delayMs));

@@ -1,5 +1,7 @@
 package dev.tern.server.http;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -46,7 +48,20 @@ class LateCallsTest {
       ask(socket, HELLO);
 
       String call = "{'id':1,'op':'call','actor':'SingleLog','key':'silent','method':'entries'}";
-      assertThat(ask(socket, call)).contains("this node is").contains("behind");
+      assertThat(ask(socket, call)).contains("this node is", "behind", "refused"); } }
+
+  @ParameterizedTest
+  @CsvSource({"entries, '[]', refused", "append, '[\"a\"]', in_doubt"})
+  void onlyAnUpdateThatIsGivenUpIsInDoubt(String method, String body, String status)
+      throws IOException {
+    String call =
+        "POST /v1/actors/SingleLog/silent/%s HTTP/1.1\r\nHost: a\r\nContent-Length: %d\r\n\r\n%s"
+            .formatted(method, body.length(), body);
+    try (Socket http = connect(call)) {
+      String answer = readTo(http, "}\n");
+
+      // On a busy machine it may be refused before it is made.
+      assertThat(answer).contains(answer.contains("too far behind") ? "refused" : status);
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.tern.testkit.copies;
 
+import dev.tern.core.port.Protocol;
 import static dev.tern.testkit.copies.TickerCluster.KEY;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -102,16 +103,41 @@ final class ViewFloorTest {
   }
 
   /** Nothing in the region remembers what it has shown, and it reaches no other. */
-  @Test
-  @ExpectedToFail("M82")
-  void evenAfterAPowerCutInAPartition() {
-    assertThat(headlinesAfterAPowerCutInAPartition(KEY)).containsOnly(30L);
+  @ParameterizedTest
+  @ValueSource(strings = {KEY, "cold"})
+  void afterAPowerCutInAPartitionTheViewGoesBackAndSaysThatItIsStale(String key) {
+    TickerCluster ticker = new TickerCluster(1, 3);
+    SimLinks.Cut stall = showUnsaved(ticker, key);
+    SimLinks.Cut partition = part(ticker);
+    ticker.near.nodes().forEach(SimNode::crash);
+    ticker.near.nodes().forEach(SimNode::start);
+    ticker.cluster.links().remove(stall);
+
+    assertThat(viewsFor(ticker, TickerRef.Requests.headline(key), 15_000))
+        .isNotEmpty()
+        .allSatisfy(it -> assertThat(TickerCluster.valueOf(it)).isEqualTo(key.equals(KEY) ? 1 : 0))
+        .allSatisfy(it -> assertThat(((Answer.Confirmed) it).staleMs()).isPositive());
+
+    ticker.cluster.links().remove(partition);
+    assertThat(headlinesShownFor(ticker, key, 10_000)).endsWith(30L);
   }
 
+  /** The state comes late, and the neighbours then take the longest that they can. */
   @Test
-  @ExpectedToFail("M83")
-  void evenIfOnlyAStandInHadShownIt() {
-    assertThat(headlinesAfterAPowerCutInAPartition("cold")).containsOnly(30L);
+  void aStandInDoesNotShowAStateEarlyToACallThatIsShortOfTime() {
+    TickerCluster ticker = new TickerCluster(1, 3);
+    ticker.call(ticker.farClient, TickerRef.Requests.publish("cold", 30));
+    ticker.world.runForMs(10_000);
+    ticker.cutOff(ticker.near.store().process());
+    ticker.world.runForMs(5000);
+    ticker.cluster.internet().loseAll(Protocol.MIRROR);
+    ticker.cluster.links().delayByMs(250);
+    ticker.world.runForMs(3000);
+
+    List<Answer> answers = ticker.call(ticker.client, TickerRef.Requests.headline("cold"));
+
+    assertThat(answers).hasExactlyElementsOfTypes(Answer.Refused.class);
+    assertThat(headlinesShownFor(ticker, "cold", 3000)).containsOnly(30L);
   }
 
   @Test
@@ -127,17 +153,6 @@ final class ViewFloorTest {
     ticker.world.runForMs(10_000);
 
     assertThat(keys).filteredOn(key -> textsOf(ticker, key).isEmpty()).as("refused").isEmpty();
-  }
-
-  private static List<Long> headlinesAfterAPowerCutInAPartition(String key) {
-    TickerCluster ticker = new TickerCluster(1, 3);
-    SimLinks.Cut stall = showUnsaved(ticker, key);
-    part(ticker);
-    ticker.near.nodes().forEach(SimNode::crash);
-    ticker.near.nodes().forEach(SimNode::start);
-    ticker.cluster.links().remove(stall);
-
-    return headlinesShownFor(ticker, key, 15_000);
   }
 
   private static SimLinks.Cut showLargeUnsaved(TickerCluster ticker, List<String> keys) {

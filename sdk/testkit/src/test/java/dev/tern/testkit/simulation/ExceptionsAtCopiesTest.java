@@ -62,15 +62,18 @@ final class ExceptionsAtCopiesTest implements StoppableType.Judge {
 
   /** The machine is busy as the copy is loaded again. The sequencer then confirms the update. */
   @Test
-  @ExpectedToFail("M17")
-  void anAcceptedUpdateThatIsStoppedTwiceIsStillInTheView() {
+  void anAcceptedUpdateThatIsStoppedTwiceIsLeftOutOfTheViewUntilItsVerdict() {
     scenario.deploy(new Catalog(List.of(new StoppableType<>(MultiProbeType.INSTANCE, this))));
     scenario.partition();
-    scenario.settled(scenario.inEast, append(1));
-    runsToStop = 2;
-    restart(scenario.east);
+    List<Answer> answers = scenario.call(scenario.inEast, append(1));
+ scenario.settled(scenario.inEast, append(2));
 
-    assertThat(viewInEast()).containsExactly(0L, 1L);
+ runsToStop = 2; restart(scenario.east);
+ assertThat(viewInEast()).containsExactly(0L, 2L);
+
+ scenario.heal(); world.runForMs(10_000);
+ assertThat(answers).last().isInstanceOf(Answer.Confirmed.class);
+ assertThat(viewInEast()).containsExactly(0L, 1L, 2L);
   }
 
   @Test

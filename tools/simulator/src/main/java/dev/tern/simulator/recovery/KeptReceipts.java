@@ -1,5 +1,8 @@
 package dev.tern.simulator.recovery;
 
+import dev.tern.core.ActorId;
+import java.util.HashMap;
+import java.util.Map;
 import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
 import dev.tern.core.CallId;
@@ -30,7 +33,9 @@ final class KeptReceipts {
 
   private final World world;
   private final List<Issued> issued;
-  private final Set<CallId> journaled = new HashSet<>();
+  
+  /** By actor, since a client numbers its updates for each. */
+  private final Map<ActorId, List<CallId>> journals = new HashMap<>();
 
   /** Call it at the instant at which the region stops. */
   KeptReceipts(World world, RecoveryWorkload workload, SimRegion region) {
@@ -39,7 +44,7 @@ final class KeptReceipts {
         workload.issued().stream()
             .filter(it -> it.region() == region && it.actor().rollbacks.isEmpty())
             .toList();
-    workload.actors().forEach(actor -> journaled.addAll(journalOf(actor, region)));
+    workload.actors().forEach(actor -> journals.put(actor.id(), journalOf(actor, region)));
   }
 
   static List<CallId> journalOf(TrackedActor actor, SimRegion region) {
@@ -81,11 +86,12 @@ final class KeptReceipts {
             (heir, then) -> heir.caller().call(actor.look().withView(View.LATEST), then),
             answer -> answer instanceof Answer.Confirmed);
     boolean applied = RecoveryWorkload.logIn(actor.look(), state).contains(it.tag());
-    if (journaled.contains(receipt.id())) {
+    boolean journaled = journals.getOrDefault(actor.id(), List.of()).contains(receipt.id());
+ if (journaled) {
       world.count("recovery: a journaled update was restored");
     }
     if (applied != (told instanceof Answer.Confirmed)
-        || (!applied && journaled.contains(receipt.id()) && !(told instanceof Answer.Rejected))) {
+        || (!applied && journaled && !(told instanceof Answer.Rejected))) {
       throw new Violation(
           "ReceiptsAreKept",
           "update %d of %s is %s, and its receipt says %s"
