@@ -71,6 +71,11 @@ public record CallId(boolean named, long client, long sequence) {
     return named && (sequence & ((1L << DRAWN_BITS) - 1)) == DRAWN_MARK;
   }
 
+  /** Whether it is of a key that a caller chose, and so may repeat through any region. */
+  public boolean chosen() {
+    return named && !drawn() && !awaited();
+  }
+
   public CallId withClient(long other) {
     return new CallId(named, other, sequence);
   }

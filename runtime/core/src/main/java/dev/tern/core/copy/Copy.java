@@ -52,7 +52,7 @@ public final class Copy extends Activation {
   private final CopyMemoryUsage footprint;
   private final CopyCallHandler teller;
   private final PushReceiver pushes;
-  private final HeldCalls anteroom; private final EmptyViewGuard emptyView;
+  private final HeldCalls anteroom; private final ConfirmedKeys confirmedKeys; private final EmptyViewGuard emptyView;
   private final ViewSnapshots snapshots;
   private final CopyHeaderParts headerParts;
 
@@ -73,10 +73,10 @@ public final class Copy extends Activation {
       VerdictArchiveSweep sweep,
       CopyPages pages,
       RecentClients clients,
-      UnheardVerdicts unheard,
+      UnheardVerdicts unheard, ConfirmedKeys confirmedKeys,
       BiConsumer<CallAttempt, Boolean> tasks) {
     super(among, type, id);
-    this.tasks = tasks;
+    this.tasks = tasks; this.confirmedKeys = confirmedKeys;
     age = new PrefixAge(type, dropMark);
     use = new CopyUse(shard); emptyView = new EmptyViewGuard(shard, id);
     prefix = new ConfirmedPrefix(type, id, host);
@@ -341,7 +341,7 @@ public final class Copy extends Activation {
    * all of it. Nothing of it is shown or told until that batch is confirmed.
    */
   public boolean takeAtOnce(Push push) {
-    return !use.tooOldToFollow()
+    confirmedKeys.add(id, push.sequencer(), push.keys()); return !use.tooOldToFollow()
         && image().header().length <= LARGE_BYTES
         && pushes.takeAtOnce(push);
   }
@@ -361,7 +361,9 @@ public final class Copy extends Activation {
             .anyMatch(it -> !it.journal.isEmpty() && !it.subscription.reachable());
   }
 
-  ViewSnapshots snapshots() {
+  ConfirmedKeys confirmedKeys() { return confirmedKeys; }
+
+ViewSnapshots snapshots() {
     return snapshots;
   }
 
@@ -386,7 +388,7 @@ public final class Copy extends Activation {
 
   @Override
   protected void readBeside(StoredState stored, Runnable then) {
-    headerParts.loadPages(CopyHeader.read(stored.header()), then);
+    headerParts.loadPages(CopyHeader.read(stored.header()), () -> confirmedKeys.whenLoaded(then));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.tern.core.copy;
 
+import java.util.function.Predicate;
 import dev.tern.api.spi.Answer;
 import dev.tern.core.Check;
 import dev.tern.core.port.Loop;
@@ -52,7 +53,7 @@ final class Rebase {
   private final Loop loop;
   private final Journal journal;
   private final TentativeState draft;
-  private final LongPredicate givenUp;
+  private final LongPredicate givenUp; private final Predicate<RecordedUpdate> inPrefix;
 
   /** Spilled batches, which are kept only until they have been applied. */
   private final ArrayDeque<UpdateBatch> readBack = new ArrayDeque<>(0);
@@ -73,9 +74,9 @@ final class Rebase {
 
   /**
    * The draft has the updates up to {@code position}. {@code givenUp} tells the positions of
-   * updates that count as failing, and are not run.
+   * updates that count as failing, and are not run. Nor is a repeat that is {@code inPrefix}.
    */
-  Rebase(Loop loop, Journal journal, TentativeState draft, long position, LongPredicate givenUp) {
+  Rebase(Loop loop, Journal journal, TentativeState draft, long position, LongPredicate givenUp, Predicate<RecordedUpdate> inPrefix) { this.inPrefix = inPrefix;
     this.loop = loop;
     this.journal = journal;
     this.draft = draft;
@@ -254,7 +255,7 @@ final class Rebase {
     UpdateBatch source = Objects.requireNonNull(batch);
     int index = (int) (++position - source.first());
     RecordedUpdate update = Objects.requireNonNull(updates).next();
-    if (!givenUp.test(position)) {
+    if (!givenUp.test(position) && !inPrefix.test(update)) {
       objection =
           switch (draft.apply(update, source, index)) {
             case Answer.Refused it -> it;

@@ -173,7 +173,8 @@ public final class StorelessCopy {
   private boolean rebase(Glimpse next, byte[] state) {
     byte[] before = prefix.state();
     prefix.restore(next.version(), state);
-    StorelessView rebased = StorelessView.of(loop, prefix.instantiate(), accepted.values());
+    copy.confirmedKeys().add(copy.id(), next.sequencer(), next.keys());
+ StorelessView rebased = StorelessView.of(loop, prefix.instantiate(), copy.confirmedKeys().repeatsIn(copy.id(), next.sequencer(), next.version()), accepted.values());
     if (rebased == null) {
       prefix.restore(glimpse == null ? 0 : glimpse.version(), before);
       stuck = true;
@@ -230,7 +231,7 @@ public final class StorelessCopy {
 
   void serveWaiting() {
     if (view == null && !stuck && awaitedLongEnough() && neverShown()) {
-      view = StorelessView.of(loop, prefix.instantiate(), List.of());
+      view = StorelessView.of(loop, prefix.instantiate(), _ -> false, List.of());
     }
     
     if (view != null && shard.lease().uncontested() && !floor.awaitsNeighbour()) {
@@ -360,7 +361,7 @@ public final class StorelessCopy {
       return false;
     }
     return call.id().named()
-        ? !shard.host().unjournaledKeys().include(call)
+        ? !shard.host().unjournaledKeys().include(call) && (!call.id().chosen() || copy.confirmedKeys().loaded())
             && shard.outcomes().surelyAbsent(receipts.key(call.id()), Receipts.unheardOf(call))
         : position != null && !call.repeated() && !numbered.mayKnow(call.id().client());
   }

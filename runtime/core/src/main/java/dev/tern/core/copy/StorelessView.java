@@ -1,5 +1,6 @@
 package dev.tern.core.copy;
 
+import java.util.function.Predicate;
 import dev.tern.api.spi.Answer;
 import dev.tern.core.port.Loop;
 import dev.tern.core.state.LiveState;
@@ -15,18 +16,18 @@ final class StorelessView {
   private static final long MOST_NANOS = 20_000_000;
 
   private final Loop loop;
-  private final LiveState state;
+  private final LiveState state; private final Predicate<RecordedUpdate> inPrefix;
   private long spentNanos;
 
-  private StorelessView(Loop loop, LiveState prefix) {
+  private StorelessView(Loop loop, LiveState prefix, Predicate<RecordedUpdate> inPrefix) { this.inPrefix = inPrefix;
     this.loop = loop;
     this.state = prefix;
   }
 
   /** Null if the updates cannot be applied to this prefix, or not soon enough. */
   static @Nullable StorelessView of(
-      Loop loop, LiveState prefix, Collection<StorelessCopy.Accepted> accepted) {
-    StorelessView view = new StorelessView(loop, prefix);
+      Loop loop, LiveState prefix, Predicate<RecordedUpdate> inPrefix, Collection<StorelessCopy.Accepted> accepted) {
+    StorelessView view = new StorelessView(loop, prefix, inPrefix);
     if (prefix.unreadable() != null) {
       return null;
     }
@@ -52,7 +53,7 @@ final class StorelessView {
     return spentNanos > MOST_NANOS;
   }
 
-  Answer apply(RecordedUpdate update) {
+  Answer apply(RecordedUpdate update) { if (inPrefix.test(update)) { return ConfirmedKeys.NOT_RUN_AGAIN; }
     long startNanos = loop.nanos();
     Answer outcome = state.apply(update);
     long nanos = loop.nanos() - startNanos;

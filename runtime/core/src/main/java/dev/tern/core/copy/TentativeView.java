@@ -1,5 +1,6 @@
 package dev.tern.core.copy;
 
+import java.util.function.Predicate;
 import dev.tern.api.spi.Answer;
 import dev.tern.core.port.Loop;
 import dev.tern.core.sequencer.UpdateBatch;
@@ -215,7 +216,8 @@ final class TentativeView implements RebaseRunner.Listener {
   Answer apply(RecordedUpdate update) {
     TentativeState draft = Objects.requireNonNull(view);
     snapshot = null;
-    UpdateBatch.Builder batch = journal.joining();
+ if (update.id().named() && repeatsIn(draft).test(update)) { return ConfirmedKeys.NOT_RUN_AGAIN; }
+ UpdateBatch.Builder batch = journal.joining();
     long startNanos = callsAreTimed ? 0 : loop.nanos();
     Answer answer = draft.apply(update, batch, batch.count());
     if (!callsAreTimed) {
@@ -369,12 +371,16 @@ final class TentativeView implements RebaseRunner.Listener {
     long position = snapshot == null ? journal.contained() : snapshot.position();
     TentativeState draft =
         snapshot == null ? new TentativeState(prefix.get(), position) : snapshot.state().get();
-    Rebase next = new Rebase(loop, journal, draft, position, givenUp());
+    Rebase next = new Rebase(loop, journal, draft, position, givenUp(), repeatsIn(draft));
     running = new RebaseRunner(shard, activation, journal, next, !checkpointStopped, this);
     return running;
   }
 
-  /** Any thread may use the result. */
+  private Predicate<RecordedUpdate> repeatsIn(TentativeState draft) {
+ return activation.confirmedKeys().repeatsIn(activation.id(), subscription.sequencer(), draft.baseVersion());
+ }
+
+ /** Any thread may use the result. */
   private LongPredicate givenUp() {
     Map<Long, Integer> known = Map.copyOf(stops);
     return position -> !known.isEmpty() && known.getOrDefault(position, 0) >= MOST_STOPS;

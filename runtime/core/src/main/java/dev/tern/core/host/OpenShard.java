@@ -1,5 +1,6 @@
 package dev.tern.core.host;
 
+import dev.tern.core.copy.ConfirmedKeys;
 import dev.tern.api.Instances;
 import dev.tern.api.View;
 import dev.tern.api.spi.ActorMethod;
@@ -66,7 +67,7 @@ final class OpenShard {
   private final Activations<?> homes;
   private final Activations<Copy> copies;
   private final VerdictArchiveSweep archives;
-  private final CopyPages pages;
+  private final CopyPages pages; private final ConfirmedKeys confirmedKeys;
   private final InheritedReceiptTransfer estate;
   private final KeyHorizon horizon;
   private final Counterparts counterparts;
@@ -93,7 +94,7 @@ final class OpenShard {
     this.homes = ownership.homes();
     this.archives = new VerdictArchiveSweep(shard, this::tidyCopy);
     this.pages = new CopyPages(shard, archives);
-    RecentClients clients = new RecentClients(shard);
+    this.confirmedKeys = new ConfirmedKeys(shard); RecentClients clients = new RecentClients(shard);
     UnheardVerdicts unheard = new UnheardVerdicts(shard);
     this.copies =
         new Activations<>(
@@ -108,8 +109,7 @@ final class OpenShard {
                     archives,
                     pages,
                     clients,
-                    unheard,
-                    tasks::callAtCopy));
+                    unheard, confirmedKeys, tasks::callAtCopy));
     shard.onOffer(new HomeShortcut(shard, catalog, ownership, copies)::take);
     shard.meta().storedCopies().start();
     this.estate = new InheritedReceiptTransfer(shard);
@@ -406,15 +406,22 @@ final class OpenShard {
     if (message instanceof ShardMessage.ToCopy news) {
       if (copies.staysDormant(news.actor(), from)) {
         shard.missedPushes().dropPush();
-      } else if (!shard.batchFull() && !savesAtRest(news)) {
-        visitCopy(news.actor(), copy -> copy.receive(news));
-      }
+      } else if (!shard.batchFull()) { passToCopy(news); }
       return;
     }
     if (message instanceof ShardMessage.Moved moved && copies.active(moved.actor()) != null) {
       visitCopy(moved.actor(), copy -> copy.learn(moved.location()));
     }
     ownership.receive(from, message);
+  }
+
+  private void passToCopy(ShardMessage.ToCopy news) {
+    if (news instanceof ShardMessage.Push push) {
+      confirmedKeys.add(push.actor(), push.sequencer(), push.keys());
+    }
+    if (!savesAtRest(news)) {
+      visitCopy(news.actor(), copy -> copy.receive(news));
+    }
   }
 
   private boolean savesAtRest(ShardMessage.ToCopy news) {
@@ -486,7 +493,7 @@ final class OpenShard {
   void discard() {
     ownership.homes().discard();
     copies.discard();
-    pages.discard();
+    pages.discard(); confirmedKeys.discard();
     tasks.discard();
     shard.meta().storedCopies().discard();
     if (topics != null) {

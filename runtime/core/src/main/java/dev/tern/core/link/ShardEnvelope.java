@@ -136,7 +136,7 @@ public record ShardEnvelope(int from, int to, int shard, CommitStamp postmark, S
         out.writeVarLong(it.subscription()).writeVarLong(it.version()).writeInt(it.checksum());
         out.writeList(it.steps(), ShardEnvelope::writeStep).writeVarLong(it.position());
         out.writeList(it.verdicts(), ShardEnvelope::writePage);
-        out.writeBoolean(it.heavy()).writeVarLong(it.storeLagMs());
+        out.writeBoolean(it.heavy()).writeVarLong(it.storeLagMs()); out.writeList(it.keys(), ConfirmedKey::write);
       }
       case ShardMessage.Glance it ->
           begin(50, it, out)
@@ -150,7 +150,7 @@ public record ShardEnvelope(int from, int to, int shard, CommitStamp postmark, S
         if (it.state() != null) {
           out.writeBytes(it.state());
         }
-        out.writeVarLong(it.epoch()).writeLong(it.askedMs());
+        out.writeVarLong(it.epoch()).writeLong(it.askedMs()); out.writeList(it.keys(), ConfirmedKey::write);
       }
       case ShardMessage.Unused it -> begin(52, it, out);
  case Received it -> {
@@ -227,9 +227,7 @@ public record ShardEnvelope(int from, int to, int shard, CommitStamp postmark, S
               in.readInt(),
               in.readList(ShardEnvelope::readStep),
               in.readVarLong(),
-              in.readList(Input::readBytes),
-              in.readBoolean(),
-              in.readVarLong());
+              in.readList(Input::readBytes), in.readBoolean(), in.readVarLong(), in.readList(ConfirmedKey::read));
       case 13 -> new Unborn(ActorId.read(in));
       case 35 -> new ShardMessage.Locate(ActorId.read(in));
       case 14 -> new Ahead(ActorId.read(in), in.readList(Input::readBytes));
@@ -260,9 +258,7 @@ public record ShardEnvelope(int from, int to, int shard, CommitStamp postmark, S
               Location.read(in),
               in.readVarLong(),
               in.readVarLong(),
-              in.readBoolean() ? in.readBytes() : null,
-              in.readVarLong(),
-              in.readLong());
+              in.readBoolean() ? in.readBytes() : null, in.readVarLong(), in.readLong(), in.readList(ConfirmedKey::read));
       case 52 -> new ShardMessage.Unused(ActorId.read(in));
  case 70 ->
           new Received(

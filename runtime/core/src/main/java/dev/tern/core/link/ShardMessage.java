@@ -182,6 +182,7 @@ public sealed interface ShardMessage {
    * @param state null if the asker has it
    * @param epoch the glance's
    * @param askedMs the glance's {@code sentMs}
+   * @param keys as in a {@link Push}
    */
   record Glimpse(
       ActorId actor,
@@ -189,8 +190,7 @@ public sealed interface ShardMessage {
       long version,
       long position,
       byte @Nullable [] state,
-      long epoch,
-      long askedMs)
+      long epoch, long askedMs, List<ConfirmedKey> keys)
       implements AboutActor {}
 
   /** Answers a {@link Glance}: no update of the actor has been confirmed in this region. */
@@ -248,6 +248,7 @@ public sealed interface ShardMessage {
    * @param position of the last of the receiving region's updates that {@code version} reflects
    * @param heavy whether the news is so much that the copy may take its time to save it
    * @param storeLagMs how long the sequencer's commits take at present
+   * @param keys those in {@code version} that the region may not know of
    */
   record Push(
       ActorId actor,
@@ -258,8 +259,7 @@ public sealed interface ShardMessage {
       List<Step> steps,
       long position,
       List<byte[]> verdicts,
-      boolean heavy,
-      long storeLagMs)
+      boolean heavy, long storeLagMs, List<ConfirmedKey> keys)
       implements ToCopy {
     /** The longest that a copy puts off saving a heavy push. */
     public static final int HEAVY_SAVED_WITHIN_MS = 600;

@@ -390,6 +390,16 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
   }
 
   @Override
+  public void noteKeys() {
+    memoriesUntilS = Math.max(memoriesUntilS, shard.clockS() + Term.USUAL.lengthS());
+  }
+
+  @Override
+  public boolean hasHadKeys() {
+    return memoriesUntilS != 0;
+  }
+
+  @Override
   public void resetLive(byte[] state, long liveVersion) {
     live = instantiate(state, liveVersion);
   }

@@ -220,7 +220,7 @@ void hurry();
   void saved(boolean anyUpdates) {
     saving = false;
     if (anyUpdates) {
-      sharedKeys.save();
+      sharedKeys.save(feed.keys());
       feed.followers().forEach(suspects::saved);
     }
     scheduleSlice();
@@ -441,7 +441,7 @@ void hurry();
   private void keep(BatchExecution done, UpdateBatch batch) {
     Check.that(!retired, "a sequencer gave verdicts after its actor was handed over");
     sharedKeys.ordered(done.batch);
-    sharedKeys.adopt(done.keys);
+    sharedKeys.adopt(done.keys, done.from.region);
     verdicts.add(done.from, done.page(), done.runs());
     ordered.add(new FairBatchScheduler.Turn(done.from, batch));
     orderedUpdates += batch.count();

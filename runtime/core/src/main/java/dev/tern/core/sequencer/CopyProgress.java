@@ -201,7 +201,7 @@ final class CopyProgress {
         next.position(),
         next.verdicts(),
         next.heavy(),
-        next.storeLagMs());
+        next.storeLagMs(), Stream.concat(held.keys().stream(), next.keys().stream()).toList());
   }
 
   /** Notes a push that is about to leave. */

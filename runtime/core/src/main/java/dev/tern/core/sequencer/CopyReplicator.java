@@ -1,5 +1,7 @@
 package dev.tern.core.sequencer;
 
+import dev.tern.core.activation.Activation;
+import dev.tern.core.link.ConfirmedKey;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
@@ -41,22 +43,22 @@ public final class CopyReplicator {
   private final Sequencer.Seat seat;
   private final SavePacer pace;
   private final List<CopyProgress> followers = new ArrayList<>(4);
-  private final RecentDeltas tail = new RecentDeltas();
+  private final RecentDeltas tail = new RecentDeltas(); private final RecentKeys keys;
   private final SendPacer conveyor;
   private boolean headerChanged;
 
   /** Whether the outbox holds the mark that makes the shard's next owner resume this feed. */
   private boolean marked;
 
-  CopyReplicator(Shard shard, ActorId id, Sequencer.Seat seat, SavePacer pace) {
+  CopyReplicator(Shard shard, Activation activation, Sequencer.Seat seat, SavePacer pace) {
     this.shard = shard;
-    this.id = id;
+    this.id = activation.id(); this.keys = new RecentKeys(shard, activation, seat, pace::request);
     this.seat = seat;
     this.pace = pace;
     this.conveyor = new SendPacer(shard, SENT_BYTES_A_MS);
   }
 
-  public void readHeader(Input in) {
+  public void readHeader(Input in) { keys.loaded();
     followers.addAll(in.readList(each -> CopyProgress.read(each, seat.savedVersion())));
   }
 
@@ -177,6 +179,11 @@ public final class CopyReplicator {
     followers.forEach(follower -> take(follower, Long.MAX_VALUE));
   }
 
+  RecentKeys keys() { return keys; }
+
+  /** The chosen keys that a region may lack, for a state that it is shown {@link #whenFollowing}. */
+  List<ConfirmedKey> keysFor(int region) { return keys.after(follower(region).cachedVersion, region); }
+
   List<CopyProgress> followers() {
     return followers;
   }
@@ -215,11 +222,14 @@ public final class CopyReplicator {
       follower.awaitFrom(shard.host().loop().millis());
       pace.request();
     }
-    if (headerChanged) {
-      follower.afterSave = show;
+    if (!mayShow(follower)) { follower.afterSave = show;
     } else {
       show.run();
     }
+  }
+
+  private boolean mayShow(CopyProgress follower) {
+    return keys.knownAfter(follower.cachedVersion) && !headerChanged;
   }
 
   void enrol(CopyProgress follower, long subscription) {
@@ -302,11 +312,18 @@ public final class CopyReplicator {
       mark();
     }
     for (CopyProgress follower : followers) {
-      if (!headerChanged && follower.afterSave instanceof Runnable show) {
-        follower.afterSave = null;
-        show.run();
-      }
-    }
+      if (follower.afterSave instanceof Runnable show && mayShow(follower)) { follower.afterSave = null; show.run(); } }
+ if (!keys.isEmpty()) {
+   long version = seat.savedVersion();
+   shard.afterCommit(() -> forgetKeysThrough(version));
+ } }
+
+  private void forgetKeysThrough(long confirmedVersion) {
+    keys.forgetThrough(
+        followers.stream()
+            .filter(it -> it.behind(confirmedVersion))
+            .mapToLong(it -> it.cachedVersion)
+            .reduce(confirmedVersion, Math::min));
   }
 
   /** Tells each copy that has updates waiting for their turn that the sequencer is at work. */
@@ -347,14 +364,15 @@ public final class CopyReplicator {
       follower.withheld = new ArrayList<>(fresh);
       return;
     }
-    if (!shard.reaches(follower.region)) {
-      follower.catchingUp = true;
+    if (!shard.reaches(follower.region) || !keys.knownAfter(follower.cachedVersion)) { follower.catchingUp = true;
       return;
     }
     Collection<VerdictPage> pages = follower.catchingUp ? follower.untaken : fresh;
     List<Step> steps = follower.baseVersion == version ? List.of() : stepsSince(follower);
-    long verdicts = 0;
-    int stepBytes = 0;
+    // A copy takes a snapshot even if it has missed the push before.
+ boolean followsOn = !follower.catchingUp && (steps.isEmpty() || steps.getFirst().baseVersion() != Step.NO_BASE);
+ List<ConfirmedKey> newKeys = keys.after(followsOn ? follower.baseVersion : follower.cachedVersion, follower.region);
+ long verdicts = 0; int stepBytes = ConfirmedKey.BYTES * newKeys.size();
     List<byte[]> lastPages = new ArrayList<>(1);
     int lastBytes = 0;
     for (VerdictPage page : pages) {
@@ -383,7 +401,7 @@ public final class CopyReplicator {
             follower.position,
             lastPages,
             heavy,
-            shard.exit().lagMs());
+            shard.exit().lagMs(), newKeys);
     boolean taken =
         !heavy
             && verdicts <= shard.host().thresholds().updatesAtOnce()

@@ -1,5 +1,8 @@
 package dev.tern.core.sequencer;
 
+import dev.tern.core.link.ConfirmedKey;
+import java.util.ArrayList;
+import java.util.List;
 import dev.tern.api.spi.Answer;
 import dev.tern.core.CallId;
 import dev.tern.core.call.AnswerCodec;
@@ -97,6 +100,11 @@ final class KeyVerdicts {
   /** Those of a checkpoint that has yet to be saved. */
   private final Map<CallId, StoredOutcome> saving = new LinkedHashMap<>();
 
+  /** Of both, the chosen keys that were confirmed. */
+  private final List<RecentKeys.Key> unsavedChosen = new ArrayList<>(0);
+
+  private final List<RecentKeys.Key> savingChosen = new ArrayList<>(0);
+
   /** {@code whenRead} supplies what to run after a key has been read from the store. */
   KeyVerdicts(Shard shard, Sequencer.Seat seat, Supplier<Runnable> whenRead) {
     this.shard = shard;
@@ -136,12 +144,15 @@ final class KeyVerdicts {
   }
 
   /** Takes up the verdicts of a batch that has been run. */
-  void adopt(Judge judge) {
+  void adopt(Judge judge, int region) {
     unsaved.putAll(judge.decided);
-    for (StoredOutcome each : judge.decided.values()) {
-      unsavedBytes += AnswerCodec.payloadBytes(each.answer());
-    }
-    shard.host().stats().add(HostStats.Event.KEY_ORDERED_BEFORE, judge.repeats);
+    judge.decided.forEach((id, outcome) -> {
+      unsavedBytes += AnswerCodec.payloadBytes(outcome.answer());
+      if (id.chosen() && outcome.answer() instanceof Answer.Confirmed it) {
+        unsavedChosen.add(new RecentKeys.Key(ConfirmedKey.hashOf(id), it.version(), region, shard.clockS()));
+      }
+    });
+shard.host().stats().add(HostStats.Event.KEY_ORDERED_BEFORE, judge.repeats);
     shard.host().stats().add(HostStats.Event.KEY_TOO_OLD, judge.tooOld);
   }
 
@@ -151,20 +162,20 @@ final class KeyVerdicts {
 
   /** Forgets the verdicts since the last checkpoint, which are about to be given again. */
   void revert() {
-    unsaved.clear();
+    unsaved.clear(); unsavedChosen.clear();
     unsavedBytes = 0;
   }
 
   /** Sets the verdicts so far aside for the next {@link #save}. */
   void checkpoint() {
-    saving.putAll(unsaved);
+    saving.putAll(unsaved); if (savingChosen.addAll(unsavedChosen)) { seat.noteKeys(); }
     revert();
   }
 
   /** Adds the verdicts of the checkpoint to the open batch, which must also hold its state. */
-  void save() {
+  void save(RecentKeys recent) {
     saving.forEach((id, it) -> shard.outcomes().keep(key(id), it.arrivingAt(shard.clockS())));
-    saving.clear();
+    saving.clear(); recent.add(savingChosen); savingChosen.clear();
   }
 
   /** Ends the lookups that are under way. */
@@ -195,8 +206,12 @@ final class KeyVerdicts {
     return reading;
   }
 
-  /** A task's records are among the same outcomes, so the id is changed to keep clear of them. */
+  /** A task's records are among the same outcomes, so an id is changed to keep clear of them. This undoes itself. */
+  static CallId storedAs(CallId id) {
+    return id.withClient(~id.client());
+  }
+
   private byte[] key(CallId id) {
-    return seat.outcomeKey(id.withClient(~id.client()));
+    return seat.outcomeKey(storedAs(id));
   }
 }

@@ -39,6 +39,11 @@ public final class Sequencer {
     /** The key of an outcome that moves with the state. */
     byte[] outcomeKey(CallId call);
 
+    /** Has the next header say that a chosen key has been confirmed. */
+    void noteKeys();
+
+    boolean hasHadKeys();
+
     /** Adds the running state to the open batch, under a header that includes this sequencer's. */
     void saveLive(byte[] state, byte @Nullable [] change);
 
@@ -86,7 +91,7 @@ public final class Sequencer {
     this.activation = activation;
     this.seat = seat;
     this.pace = new SavePacer(activation, this::beginSave);
-    this.feed = new CopyReplicator(shard, id, seat, pace);
+    this.feed = new CopyReplicator(shard, activation, seat, pace);
     this.room = new InboxBudget(shard, id);
     this.verdicts =
         new UnsavedVerdicts(shard, activation, feed.followers(), this::verdictsAdvanced);

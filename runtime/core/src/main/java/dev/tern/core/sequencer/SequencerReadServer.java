@@ -23,6 +23,6 @@ public final class SequencerReadServer {
         position,
         version == glance.version() ? null : state,
         glance.epoch(),
-        glance.sentMs());
+        glance.sentMs(), sequencer.feed().keysFor(region));
   }
 }

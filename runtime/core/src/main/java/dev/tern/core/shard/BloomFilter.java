@@ -9,7 +9,7 @@ import java.util.List;
  * When a stage is full another is added, as large as all before it. Nothing is ever copied, so
  * growing does not stop the loop.
  */
-final class BloomFilter {
+public final class BloomFilter {
   /** This bounds the allocation of one turn, and the room that is taken but not yet used. */
   private static final int LARGEST_STAGE_KEYS = 1 << 22;
 
@@ -26,7 +26,7 @@ final class BloomFilter {
     this.probes = probes;
   }
 
-  static long hash(byte[] key) {
+  public static long hash(byte[] key) {
     long hash = key.length;
     for (byte b : key) {
       hash = (hash ^ hash >>> 32 ^ b) * 0x9E3779B97F4A7C15L;

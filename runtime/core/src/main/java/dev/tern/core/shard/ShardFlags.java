@@ -12,7 +12,9 @@ public final class ShardFlags {
     /** It holds the region's bans. */
     QUARANTINE('q'),
 
-    /** It holds pieces of a {@link StagedValue}. */
+    /** It holds pages of the keys that other regions have had confirmed. */
+ CONFIRMED_KEYS('k'),
+/** It holds pieces of a {@link StagedValue}. */
     STAGING('s'),
 
     /** Though it is sealed, it has not begun to bequeath its copies' receipts. */

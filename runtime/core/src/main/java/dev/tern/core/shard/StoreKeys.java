@@ -114,6 +114,11 @@ public final class StoreKeys {
     return key[0] == erasureMark()[0];
   }
 
+  /** A page of the keys that other regions have had confirmed. A backup leaves it out. */
+  public static byte[] confirmedKeys(long page) {
+    return new Output(9).writeByte('k').writeLong(page).toBytes();
+  }
+
   /** In one shard, the key of the region's bans. A backup leaves it out. */
   public static byte[] quarantine() {
     return new byte[] {'q'};

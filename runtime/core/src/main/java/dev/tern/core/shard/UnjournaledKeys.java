@@ -78,7 +78,7 @@ public final class UnjournaledKeys {
   /** Whether a call has a key of its caller's choice, which any other caller may repeat. */
   public static boolean concern(CallMessage.Call call) {
     CallId id = call.id();
-    return NumberedKey.spells(id) || (id.named() && !id.drawn() && !id.awaited());
+    return NumberedKey.spells(id) || id.chosen();
   }
 
   /**

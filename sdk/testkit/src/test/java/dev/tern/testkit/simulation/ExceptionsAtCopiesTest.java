@@ -77,7 +77,7 @@ final class ExceptionsAtCopiesTest implements StoppableType.Judge {
   }
 
   @Test
-  @ExpectedToFail("M8")
+  
   void aKeyThatAnotherRegionHasHadConfirmedIsNotShownTwice() {
     Request keyed = append(1).withIdempotencyKey("k");
     scenario.settled(scenario.inWest, keyed);
