@@ -304,7 +304,11 @@ public final class AuthorizedConnection implements CallerPeer {
       case Await it when scope.isShared() -> it;
       case Await it ->
           new Await(
-              it.watch(), it.question(), it.seen(), Audience.of(CallerNames.of(pass.identity())), it.askedMs());
+              it.watch(),
+              it.question(),
+              it.seen(),
+              Audience.of(CallerNames.of(pass.identity())),
+              it.askedMs());
     };
   }
 

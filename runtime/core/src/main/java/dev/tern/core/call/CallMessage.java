@@ -359,8 +359,9 @@ public sealed interface CallMessage extends Message {
    *
    * @param watch a random number that names the watch; a later request replaces an earlier one
    * @param askedMs by any clock of the sender, which the change repeats
- */
-  record Await(long watch, WatchKey question, WatchCursor seen, Audience audience, long askedMs) implements Ask {
+   */
+  record Await(long watch, WatchKey question, WatchCursor seen, Audience audience, long askedMs)
+      implements Ask {
     public static final long RENEW_MS = 5000;
 
     /** How long a host keeps a watcher that has stopped repeating it. */
@@ -402,8 +403,9 @@ public sealed interface CallMessage extends Message {
    * @param askedMs that of the {@link Await} which a value answers. It left the host no earlier.
    */
   record Change(long watch, Answer answer, WatchCursor mark, long askedMs) implements CallMessage {
-    public Change(long watch, Answer answer, WatchCursor mark) { this(watch, answer, mark, 0); }
-
+    public Change(long watch, Answer answer, WatchCursor mark) {
+      this(watch, answer, mark, 0);
+    }
 
     public static Change ending(long watch, Answer failure) {
       return new Change(watch, failure, WatchCursor.START);
@@ -449,11 +451,13 @@ public sealed interface CallMessage extends Message {
       case Await it -> {
         it.question().write(out.writeByte(20).writeLong(it.watch()));
         it.seen().write(out);
-        it.audience().write(out); out.writeVarLong(it.askedMs());
+        it.audience().write(out);
+        out.writeVarLong(it.askedMs());
       }
       case Change it -> {
         AnswerCodec.writeForCaller(it.answer(), out.writeByte(21).writeLong(it.watch()));
-        it.mark().write(out); out.writeVarLong(it.askedMs());
+        it.mark().write(out);
+        out.writeVarLong(it.askedMs());
       }
       case Limited _ -> out.writeByte(8);
       case Run it -> RunCodec.writeCalls(it.calls(), out.writeByte(6));
@@ -487,8 +491,14 @@ public sealed interface CallMessage extends Message {
       case 7 -> new Replies(RunCodec.readReplies(in));
       case 8 -> new Limited();
       case 20 ->
-          new Await(in.readLong(), WatchKey.read(in), WatchCursor.read(in), Audience.read(in), in.readVarLong());
-      case 21 -> new Change(in.readLong(), AnswerCodec.read(in), WatchCursor.read(in), in.readVarLong());
+          new Await(
+              in.readLong(),
+              WatchKey.read(in),
+              WatchCursor.read(in),
+              Audience.read(in),
+              in.readVarLong());
+      case 21 ->
+          new Change(in.readLong(), AnswerCodec.read(in), WatchCursor.read(in), in.readVarLong());
       default -> throw new Malformed("unknown kind of call message");
     };
   }

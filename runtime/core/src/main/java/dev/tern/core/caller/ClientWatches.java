@@ -124,7 +124,8 @@ final class ClientWatches {
       this.shared = shared;
       this.caller = caller;
       this.seen = seen;
-      this.tell = tell; this.joinedMs = shared.ageMs();
+      this.tell = tell;
+      this.joinedMs = shared.ageMs();
     }
 
     @Override
@@ -210,9 +211,11 @@ final class ClientWatches {
           Math.clamp(silentMs, 0, Integer.MAX_VALUE));
     }
 
-    long ageMs() { return loop.millis() - beganAtMs; }
+    long ageMs() {
+      return loop.millis() - beganAtMs;
+    }
 
-void welcome(Listener listener) {
+    void welcome(Listener listener) {
       if (latest != null && audience.contains(listener) && !offer(listener, latest)) {
         askForAnyNewer();
         await();
@@ -262,7 +265,7 @@ void welcome(Listener listener) {
       valueBytes += growthBytes;
       large.note(this, bytes);
       latest = change;
-      
+
       seen = change.mark();
       for (Listener listener : List.copyOf(audience)) {
         if (audience.contains(listener) && !offer(listener, change)) {
@@ -277,7 +280,9 @@ void welcome(Listener listener) {
      * only a value that was lately asked for.
      */
     private boolean offer(Listener listener, Change change) {
-      if (listener.joinedMs - change.askedMs() > Await.RENEW_MS) { return false; }
+      if (listener.joinedMs - change.askedMs() > Await.RENEW_MS) {
+        return false;
+      }
       someAhead |= listener.seen.version() > change.mark().version();
       if (!change.mark().undoes(listener.seen)) {
         return listener.offer(change);

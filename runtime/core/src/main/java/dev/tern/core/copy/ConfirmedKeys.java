@@ -1,7 +1,6 @@
 package dev.tern.core.copy;
 
 import dev.tern.api.spi.Answer;
-import dev.tern.core.shard.BloomFilter;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
@@ -9,6 +8,7 @@ import dev.tern.core.Limits;
 import dev.tern.core.cluster.Cluster;
 import dev.tern.core.directory.Location;
 import dev.tern.core.link.ConfirmedKey;
+import dev.tern.core.shard.BloomFilter;
 import dev.tern.core.shard.BudgetShare;
 import dev.tern.core.shard.ByteBudget;
 import dev.tern.core.shard.Shard;
@@ -27,17 +27,17 @@ import java.util.List;
 import java.util.function.Predicate;
 
 /**
- * The chosen keys that other regions have had confirmed, for all of one shard's copies. A caller may
- * repeat such a key here. The update is then journaled, so that the sequencer gives it the first
- * verdict, but no view applies it to a prefix that has it already.
+ * The chosen keys that other regions have had confirmed, for all of one shard's copies. A caller
+ * may repeat such a key here. The update is then journaled, so that the sequencer gives it the
+ * first verdict, but no view applies it to a prefix that has it already.
  *
  * <p>The keys come with the state that contains them, and are saved no later than it is.
  */
 public final class ConfirmedKeys {
   /** What a view makes of a repeat. Only the sequencer has its result. */
- static final Answer NOT_RUN_AGAIN = new Answer.Confirmed(0, null);
+  static final Answer NOT_RUN_AGAIN = new Answer.Confirmed(0, null);
 
-/** For so long the sequencer surely takes a key for a repeat. */
+  /** For so long the sequencer surely takes a key for a repeat. */
   private static final long KEPT_MS = 1000L * ClientOutcomes.KEPT_S;
 
   private static final int PAGE_KEYS = 1024;
@@ -202,7 +202,9 @@ public final class ConfirmedKeys {
     Cluster cluster = shard.host().cluster();
     return shard.host().links().others().stream()
         .allMatch(
-            it -> shard.reaches(it.id()) && cluster.outageEndedAtMs(it.id(), shard.number()) < sinceMs);
+            it ->
+                shard.reaches(it.id())
+                    && cluster.outageEndedAtMs(it.id(), shard.number()) < sinceMs);
   }
 
   private void load(byte[] from) {

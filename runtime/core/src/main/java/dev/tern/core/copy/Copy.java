@@ -52,7 +52,9 @@ public final class Copy extends Activation {
   private final CopyMemoryUsage footprint;
   private final CopyCallHandler teller;
   private final PushReceiver pushes;
-  private final HeldCalls anteroom; private final ConfirmedKeys confirmedKeys; private final EmptyViewGuard emptyView;
+  private final HeldCalls anteroom;
+  private final ConfirmedKeys confirmedKeys;
+  private final EmptyViewGuard emptyView;
   private final ViewSnapshots snapshots;
   private final CopyHeaderParts headerParts;
 
@@ -73,12 +75,15 @@ public final class Copy extends Activation {
       VerdictArchiveSweep sweep,
       CopyPages pages,
       RecentClients clients,
-      UnheardVerdicts unheard, ConfirmedKeys confirmedKeys,
+      UnheardVerdicts unheard,
+      ConfirmedKeys confirmedKeys,
       BiConsumer<CallAttempt, Boolean> tasks) {
     super(among, type, id);
-    this.tasks = tasks; this.confirmedKeys = confirmedKeys;
+    this.tasks = tasks;
+    this.confirmedKeys = confirmedKeys;
     age = new PrefixAge(type, dropMark);
-    use = new CopyUse(shard); emptyView = new EmptyViewGuard(shard, id);
+    use = new CopyUse(shard);
+    emptyView = new EmptyViewGuard(shard, id);
     prefix = new ConfirmedPrefix(type, id, host);
     ConfirmedPrefix shown = new ConfirmedPrefix(type, id, host);
     subscription = new Subscription(shard, id);
@@ -207,7 +212,9 @@ public final class Copy extends Activation {
     emptyView.isUnusedIn(region);
   }
 
-  EmptyViewGuard emptyView() { return emptyView; }
+  EmptyViewGuard emptyView() {
+    return emptyView;
+  }
 
   private void found(Location sequencer) {
     subscription.waitAfresh();
@@ -227,8 +234,9 @@ public final class Copy extends Activation {
     subscription.begin(prefix.version());
     subscription.renewIfInDoubt(prefix.version());
     if (attempt.isQuery() && prefix.version() == 0 && !subscription.current()) {
- emptyView.askSoon(this, subscription); }
- pushes.settle();
+      emptyView.askSoon(this, subscription);
+    }
+    pushes.settle();
     anteroom.enter(attempt);
   }
 
@@ -341,7 +349,8 @@ public final class Copy extends Activation {
    * all of it. Nothing of it is shown or told until that batch is confirmed.
    */
   public boolean takeAtOnce(Push push) {
-    confirmedKeys.add(id, push.sequencer(), push.keys()); return !use.tooOldToFollow()
+    confirmedKeys.add(id, push.sequencer(), push.keys());
+    return !use.tooOldToFollow()
         && image().header().length <= LARGE_BYTES
         && pushes.takeAtOnce(push);
   }
@@ -361,9 +370,11 @@ public final class Copy extends Activation {
             .anyMatch(it -> !it.journal.isEmpty() && !it.subscription.reachable());
   }
 
-  ConfirmedKeys confirmedKeys() { return confirmedKeys; }
+  ConfirmedKeys confirmedKeys() {
+    return confirmedKeys;
+  }
 
-ViewSnapshots snapshots() {
+  ViewSnapshots snapshots() {
     return snapshots;
   }
 

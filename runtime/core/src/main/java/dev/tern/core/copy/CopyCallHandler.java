@@ -40,7 +40,7 @@ record CopyCallHandler(
 
   private static final int LOOK_AGAIN_MS = 50;
 
-private static final Answer TOO_MANY_STREAMS =
+  private static final Answer TOO_MANY_STREAMS =
       new Answer.Refused(
           Answer.Cause.OVERLOADED,
           "too many clients and sockets have sent this actor several updates at once lately; share clients, or await each verdict");
@@ -61,8 +61,8 @@ private static final Answer TOO_MANY_STREAMS =
       return;
     }
     if (attempt.isQuery() && wouldGuessEmpty(attempt)) {
- awaitFirstState(attempt);
- } else if (attempt.isQuery()) {
+      awaitFirstState(attempt);
+    } else if (attempt.isQuery()) {
       receipts.show(attempt, query(attempt));
     } else if (!call.named() && numbered.lookUpWouldStall(call)) {
       attempt.answer(StreamQueues.LOOKUP_GIVEN_UP);

@@ -1,6 +1,5 @@
 package dev.tern.core.copy;
 
-import java.util.function.Predicate;
 import dev.tern.api.spi.Answer;
 import dev.tern.core.Check;
 import dev.tern.core.port.Loop;
@@ -11,6 +10,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -53,7 +53,8 @@ final class Rebase {
   private final Loop loop;
   private final Journal journal;
   private final TentativeState draft;
-  private final LongPredicate givenUp; private final Predicate<RecordedUpdate> inPrefix;
+  private final LongPredicate givenUp;
+  private final Predicate<RecordedUpdate> inPrefix;
 
   /** Spilled batches, which are kept only until they have been applied. */
   private final ArrayDeque<UpdateBatch> readBack = new ArrayDeque<>(0);
@@ -76,7 +77,14 @@ final class Rebase {
    * The draft has the updates up to {@code position}. {@code givenUp} tells the positions of
    * updates that count as failing, and are not run. Nor is a repeat that is {@code inPrefix}.
    */
-  Rebase(Loop loop, Journal journal, TentativeState draft, long position, LongPredicate givenUp, Predicate<RecordedUpdate> inPrefix) { this.inPrefix = inPrefix;
+  Rebase(
+      Loop loop,
+      Journal journal,
+      TentativeState draft,
+      long position,
+      LongPredicate givenUp,
+      Predicate<RecordedUpdate> inPrefix) {
+    this.inPrefix = inPrefix;
     this.loop = loop;
     this.journal = journal;
     this.draft = draft;

@@ -174,7 +174,12 @@ public final class StorelessCopy {
     byte[] before = prefix.state();
     prefix.restore(next.version(), state);
     copy.confirmedKeys().add(copy.id(), next.sequencer(), next.keys());
- StorelessView rebased = StorelessView.of(loop, prefix.instantiate(), copy.confirmedKeys().repeatsIn(copy.id(), next.sequencer(), next.version()), accepted.values());
+    StorelessView rebased =
+        StorelessView.of(
+            loop,
+            prefix.instantiate(),
+            copy.confirmedKeys().repeatsIn(copy.id(), next.sequencer(), next.version()),
+            accepted.values());
     if (rebased == null) {
       prefix.restore(glimpse == null ? 0 : glimpse.version(), before);
       stuck = true;
@@ -233,7 +238,7 @@ public final class StorelessCopy {
     if (view == null && !stuck && awaitedLongEnough() && neverShown()) {
       view = StorelessView.of(loop, prefix.instantiate(), _ -> false, List.of());
     }
-    
+
     if (view != null && shard.lease().uncontested() && !floor.awaitsNeighbour()) {
       List<CallAttempt> due = List.copyOf(waiting);
       waiting.clear();
@@ -294,8 +299,9 @@ public final class StorelessCopy {
     CallMessage.Call call = attempt.call();
     boolean tentative = call.view() == View.TENTATIVE && !accepted.isEmpty();
     if (!tentative && glimpse == null && !copy.emptyView().allows(0, true)) {
- return EmptyViewGuard.NOT_HEARD; }
- LiveState source = tentative ? view().state() : prefix.live();
+      return EmptyViewGuard.NOT_HEARD;
+    }
+    LiveState source = tentative ? view().state() : prefix.live();
     Answer answer = source.unreadable();
     if (answer == null) {
       answer =
@@ -361,7 +367,8 @@ public final class StorelessCopy {
       return false;
     }
     return call.id().named()
-        ? !shard.host().unjournaledKeys().include(call) && (!call.id().chosen() || copy.confirmedKeys().loaded())
+        ? !shard.host().unjournaledKeys().include(call)
+            && (!call.id().chosen() || copy.confirmedKeys().loaded())
             && shard.outcomes().surelyAbsent(receipts.key(call.id()), Receipts.unheardOf(call))
         : position != null && !call.repeated() && !numbered.mayKnow(call.id().client());
   }

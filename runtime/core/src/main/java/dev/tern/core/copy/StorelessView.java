@@ -1,11 +1,11 @@
 package dev.tern.core.copy;
 
-import java.util.function.Predicate;
 import dev.tern.api.spi.Answer;
 import dev.tern.core.port.Loop;
 import dev.tern.core.state.LiveState;
 import dev.tern.core.state.RecordedUpdate;
 import java.util.Collection;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,17 +16,22 @@ final class StorelessView {
   private static final long MOST_NANOS = 20_000_000;
 
   private final Loop loop;
-  private final LiveState state; private final Predicate<RecordedUpdate> inPrefix;
+  private final LiveState state;
+  private final Predicate<RecordedUpdate> inPrefix;
   private long spentNanos;
 
-  private StorelessView(Loop loop, LiveState prefix, Predicate<RecordedUpdate> inPrefix) { this.inPrefix = inPrefix;
+  private StorelessView(Loop loop, LiveState prefix, Predicate<RecordedUpdate> inPrefix) {
+    this.inPrefix = inPrefix;
     this.loop = loop;
     this.state = prefix;
   }
 
   /** Null if the updates cannot be applied to this prefix, or not soon enough. */
   static @Nullable StorelessView of(
-      Loop loop, LiveState prefix, Predicate<RecordedUpdate> inPrefix, Collection<StorelessCopy.Accepted> accepted) {
+      Loop loop,
+      LiveState prefix,
+      Predicate<RecordedUpdate> inPrefix,
+      Collection<StorelessCopy.Accepted> accepted) {
     StorelessView view = new StorelessView(loop, prefix, inPrefix);
     if (prefix.unreadable() != null) {
       return null;
@@ -53,7 +58,10 @@ final class StorelessView {
     return spentNanos > MOST_NANOS;
   }
 
-  Answer apply(RecordedUpdate update) { if (inPrefix.test(update)) { return ConfirmedKeys.NOT_RUN_AGAIN; }
+  Answer apply(RecordedUpdate update) {
+    if (inPrefix.test(update)) {
+      return ConfirmedKeys.NOT_RUN_AGAIN;
+    }
     long startNanos = loop.nanos();
     Answer outcome = state.apply(update);
     long nanos = loop.nanos() - startNanos;

@@ -1,6 +1,5 @@
 package dev.tern.core.copy;
 
-import java.util.function.Predicate;
 import dev.tern.api.spi.Answer;
 import dev.tern.core.port.Loop;
 import dev.tern.core.sequencer.UpdateBatch;
@@ -13,6 +12,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -216,8 +216,10 @@ final class TentativeView implements RebaseRunner.Listener {
   Answer apply(RecordedUpdate update) {
     TentativeState draft = Objects.requireNonNull(view);
     snapshot = null;
- if (update.id().named() && repeatsIn(draft).test(update)) { return ConfirmedKeys.NOT_RUN_AGAIN; }
- UpdateBatch.Builder batch = journal.joining();
+    if (update.id().named() && repeatsIn(draft).test(update)) {
+      return ConfirmedKeys.NOT_RUN_AGAIN;
+    }
+    UpdateBatch.Builder batch = journal.joining();
     long startNanos = callsAreTimed ? 0 : loop.nanos();
     Answer answer = draft.apply(update, batch, batch.count());
     if (!callsAreTimed) {
@@ -377,10 +379,12 @@ final class TentativeView implements RebaseRunner.Listener {
   }
 
   private Predicate<RecordedUpdate> repeatsIn(TentativeState draft) {
- return activation.confirmedKeys().repeatsIn(activation.id(), subscription.sequencer(), draft.baseVersion());
- }
+    return activation
+        .confirmedKeys()
+        .repeatsIn(activation.id(), subscription.sequencer(), draft.baseVersion());
+  }
 
- /** Any thread may use the result. */
+  /** Any thread may use the result. */
   private LongPredicate givenUp() {
     Map<Long, Integer> known = Map.copyOf(stops);
     return position -> !known.isEmpty() && known.getOrDefault(position, 0) >= MOST_STOPS;

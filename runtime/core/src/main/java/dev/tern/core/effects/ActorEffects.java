@@ -1,6 +1,5 @@
 package dev.tern.core.effects;
 
-import dev.tern.core.state.RecordedUpdates;
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
@@ -20,6 +19,7 @@ import dev.tern.core.state.Effect.Reminder;
 import dev.tern.core.state.Effect.Send;
 import dev.tern.core.state.LetterBudgetCharges;
 import dev.tern.core.state.LiveState;
+import dev.tern.core.state.RecordedUpdates;
 import dev.tern.core.state.StopCause;
 import dev.tern.core.store.Store;
 import dev.tern.core.trade.TradeMessage;
@@ -378,7 +378,8 @@ public final class ActorEffects {
 
   /**
    * For a sequencer: whether a reminder has yet to run that was due when a batch's last update was
-   * made. If so, it gets the next turn. Ticks do not count, or a busy actor would be saved for each.
+   * made. If so, it gets the next turn. Ticks do not count, or a busy actor would be saved for
+   * each.
    */
   public boolean holdsUp(RecordedUpdates batch) {
     long dueMs = isHosted && !retired ? agenda.overdueSinceMs(false) : Reminders.NONE_OVERDUE;
@@ -524,7 +525,8 @@ public final class ActorEffects {
     shard.host().slowCalls().spend(beganNanos);
   }
 
-  private void runDue() { ringIfOverdue();
+  private void runDue() {
+    ringIfOverdue();
     boolean due = rung || timers.anyDue() || !letterbox.isEmpty() || !presence.isEmpty();
     Answer.Refused unwritable = due && pauseMs() == 0 ? seat.live().unwritable() : null;
     if (due && (seat.decodingStopped() || pauseMs() > 0)) {
@@ -548,7 +550,7 @@ public final class ActorEffects {
     }
     unsaved |= own.fireTimers(timers);
     unsaved |= presence.admit();
-if (!rung && !letterbox.isEmpty()) {
+    if (!rung && !letterbox.isEmpty()) {
       if (letterbox.open(turns, seat.location().era(), this::roomBytesFor)) {
         take(mailbag.setLettersAside(seat.live().takeEffects(), 0), seat.live());
       }

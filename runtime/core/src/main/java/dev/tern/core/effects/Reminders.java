@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 final class Reminders {
   static final long NONE_OVERDUE = Long.MAX_VALUE;
 
-private static final long NO_ALARM = 0;
+  private static final long NO_ALARM = 0;
 
   /** A tick waits out a step back of the clock that is smaller than this. */
   private static final long CLOCK_SLACK_MS = 100;

@@ -1,6 +1,5 @@
 package dev.tern.core.host;
 
-import dev.tern.core.copy.ConfirmedKeys;
 import dev.tern.api.Instances;
 import dev.tern.api.View;
 import dev.tern.api.spi.ActorMethod;
@@ -12,6 +11,7 @@ import dev.tern.core.call.CallMessage;
 import dev.tern.core.call.UpdateReceipt;
 import dev.tern.core.caller.Caller;
 import dev.tern.core.cluster.Cluster;
+import dev.tern.core.copy.ConfirmedKeys;
 import dev.tern.core.copy.Copy;
 import dev.tern.core.copy.CopyPages;
 import dev.tern.core.copy.IdleCopyPush;
@@ -67,7 +67,8 @@ final class OpenShard {
   private final Activations<?> homes;
   private final Activations<Copy> copies;
   private final VerdictArchiveSweep archives;
-  private final CopyPages pages; private final ConfirmedKeys confirmedKeys;
+  private final CopyPages pages;
+  private final ConfirmedKeys confirmedKeys;
   private final InheritedReceiptTransfer estate;
   private final KeyHorizon horizon;
   private final Counterparts counterparts;
@@ -94,7 +95,8 @@ final class OpenShard {
     this.homes = ownership.homes();
     this.archives = new VerdictArchiveSweep(shard, this::tidyCopy);
     this.pages = new CopyPages(shard, archives);
-    this.confirmedKeys = new ConfirmedKeys(shard); RecentClients clients = new RecentClients(shard);
+    this.confirmedKeys = new ConfirmedKeys(shard);
+    RecentClients clients = new RecentClients(shard);
     UnheardVerdicts unheard = new UnheardVerdicts(shard);
     this.copies =
         new Activations<>(
@@ -109,7 +111,9 @@ final class OpenShard {
                     archives,
                     pages,
                     clients,
-                    unheard, confirmedKeys, tasks::callAtCopy));
+                    unheard,
+                    confirmedKeys,
+                    tasks::callAtCopy));
     shard.onOffer(new HomeShortcut(shard, catalog, ownership, copies)::take);
     shard.meta().storedCopies().start();
     this.estate = new InheritedReceiptTransfer(shard);
@@ -388,8 +392,11 @@ final class OpenShard {
         }
       }
       case ShardMessage.Unused unused -> {
- if (copies.active(unused.actor()) instanceof Copy copy) { copy.isUnusedIn(from); } }
- default -> passToActor(from, message);
+        if (copies.active(unused.actor()) instanceof Copy copy) {
+          copy.isUnusedIn(from);
+        }
+      }
+      default -> passToActor(from, message);
     }
   }
 
@@ -406,7 +413,9 @@ final class OpenShard {
     if (message instanceof ShardMessage.ToCopy news) {
       if (copies.staysDormant(news.actor(), from)) {
         shard.missedPushes().dropPush();
-      } else if (!shard.batchFull()) { passToCopy(news); }
+      } else if (!shard.batchFull()) {
+        passToCopy(news);
+      }
       return;
     }
     if (message instanceof ShardMessage.Moved moved && copies.active(moved.actor()) != null) {
@@ -493,7 +502,8 @@ final class OpenShard {
   void discard() {
     ownership.homes().discard();
     copies.discard();
-    pages.discard(); confirmedKeys.discard();
+    pages.discard();
+    confirmedKeys.discard();
     tasks.discard();
     shard.meta().storedCopies().discard();
     if (topics != null) {

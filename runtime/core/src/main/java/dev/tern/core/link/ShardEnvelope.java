@@ -136,7 +136,8 @@ public record ShardEnvelope(int from, int to, int shard, CommitStamp postmark, S
         out.writeVarLong(it.subscription()).writeVarLong(it.version()).writeInt(it.checksum());
         out.writeList(it.steps(), ShardEnvelope::writeStep).writeVarLong(it.position());
         out.writeList(it.verdicts(), ShardEnvelope::writePage);
-        out.writeBoolean(it.heavy()).writeVarLong(it.storeLagMs()); out.writeList(it.keys(), ConfirmedKey::write);
+        out.writeBoolean(it.heavy()).writeVarLong(it.storeLagMs());
+        out.writeList(it.keys(), ConfirmedKey::write);
       }
       case ShardMessage.Glance it ->
           begin(50, it, out)
@@ -150,10 +151,11 @@ public record ShardEnvelope(int from, int to, int shard, CommitStamp postmark, S
         if (it.state() != null) {
           out.writeBytes(it.state());
         }
-        out.writeVarLong(it.epoch()).writeLong(it.askedMs()); out.writeList(it.keys(), ConfirmedKey::write);
+        out.writeVarLong(it.epoch()).writeLong(it.askedMs());
+        out.writeList(it.keys(), ConfirmedKey::write);
       }
       case ShardMessage.Unused it -> begin(52, it, out);
- case Received it -> {
+      case Received it -> {
         begin(70, it, out).writeVarLong(it.position()).writeVarLong(it.creditBytes());
         out.writeBoolean(it.dropped()).writeVarLong(it.storeLagMs());
       }
@@ -227,7 +229,10 @@ public record ShardEnvelope(int from, int to, int shard, CommitStamp postmark, S
               in.readInt(),
               in.readList(ShardEnvelope::readStep),
               in.readVarLong(),
-              in.readList(Input::readBytes), in.readBoolean(), in.readVarLong(), in.readList(ConfirmedKey::read));
+              in.readList(Input::readBytes),
+              in.readBoolean(),
+              in.readVarLong(),
+              in.readList(ConfirmedKey::read));
       case 13 -> new Unborn(ActorId.read(in));
       case 35 -> new ShardMessage.Locate(ActorId.read(in));
       case 14 -> new Ahead(ActorId.read(in), in.readList(Input::readBytes));
@@ -258,9 +263,12 @@ public record ShardEnvelope(int from, int to, int shard, CommitStamp postmark, S
               Location.read(in),
               in.readVarLong(),
               in.readVarLong(),
-              in.readBoolean() ? in.readBytes() : null, in.readVarLong(), in.readLong(), in.readList(ConfirmedKey::read));
+              in.readBoolean() ? in.readBytes() : null,
+              in.readVarLong(),
+              in.readLong(),
+              in.readList(ConfirmedKey::read));
       case 52 -> new ShardMessage.Unused(ActorId.read(in));
- case 70 ->
+      case 70 ->
           new Received(
               ActorId.read(in),
               in.readVarLong(),

@@ -19,7 +19,8 @@ public sealed interface ShardMessage {
    */
   default boolean restsOnNothing() {
     return this instanceof Glance
-        || this instanceof Unused || this instanceof Locate
+        || this instanceof Unused
+        || this instanceof Locate
         || this instanceof Received
         || this instanceof Results;
   }
@@ -165,7 +166,8 @@ public sealed interface ShardMessage {
       implements ToSequencer {}
 
   /**
-   * Asks whichever region has the sequencer for its confirmed state. One that has no update of the actor says that it is {@link Unused}.
+   * Asks whichever region has the sequencer for its confirmed state. One that has no update of the
+   * actor says that it is {@link Unused}.
    *
    * @param subscription under which the asker's region follows from then on, unless it already does
    * @param version that the asker has, or {@link Step#NO_BASE}
@@ -190,7 +192,9 @@ public sealed interface ShardMessage {
       long version,
       long position,
       byte @Nullable [] state,
-      long epoch, long askedMs, List<ConfirmedKey> keys)
+      long epoch,
+      long askedMs,
+      List<ConfirmedKey> keys)
       implements AboutActor {}
 
   /** Answers a {@link Glance}: no update of the actor has been confirmed in this region. */
@@ -259,7 +263,9 @@ public sealed interface ShardMessage {
       List<Step> steps,
       long position,
       List<byte[]> verdicts,
-      boolean heavy, long storeLagMs, List<ConfirmedKey> keys)
+      boolean heavy,
+      long storeLagMs,
+      List<ConfirmedKey> keys)
       implements ToCopy {
     /** The longest that a copy puts off saving a heavy push. */
     public static final int HEAVY_SAVED_WITHIN_MS = 600;

@@ -123,7 +123,9 @@ final class HandoverProtocol {
 
   /** Shows a sequencer's confirmed state. If the sequencer is not here, another region will. */
   void receive(OwnershipRecord home, int from, ShardMessage.Glance glance) {
- if (isUnused(home, from)) { shard.send(from, new ShardMessage.Unused(home.id())); }
+    if (isUnused(home, from)) {
+      shard.send(from, new ShardMessage.Unused(home.id()));
+    }
     if (home.sequencer() instanceof Sequencer sequencer) {
       sequencer
           .feed()

@@ -1,6 +1,5 @@
 package dev.tern.core.ownership;
 
-import dev.tern.core.sequencer.UpdateBatch;
 import dev.tern.api.Instances;
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Answer;
@@ -19,6 +18,7 @@ import dev.tern.core.effects.ActorEffects;
 import dev.tern.core.effects.DeliveryProgress;
 import dev.tern.core.effects.LetterBatch;
 import dev.tern.core.sequencer.Sequencer;
+import dev.tern.core.sequencer.UpdateBatch;
 import dev.tern.core.shard.CallAttempt;
 import dev.tern.core.shard.HostStats;
 import dev.tern.core.shard.ReplayingRunner;
@@ -281,8 +281,10 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
     if (sequencer != null) {
       sequencer.retire();
     }
-    if (!hasOverdueReminders()) { runQueued(); }
- refuseQueued();
+    if (!hasOverdueReminders()) {
+      runQueued();
+    }
+    refuseQueued();
     // An accepted loss may have taken its first letters, whose numbers it must skip all the same.
     if (affairs != null || shard.acceptedLosses() > 0) {
       openAffairs().retire();
@@ -357,7 +359,10 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
   }
 
   @Override
-  public void published() { awaitsReminders = false; runQueued(); if (affairs != null && !awaitsReminders) {
+  public void published() {
+    awaitsReminders = false;
+    runQueued();
+    if (affairs != null && !awaitsReminders) {
       affairs.attend();
     }
     if (repairs != null) {
@@ -447,7 +452,11 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
       return;
     }
     SlowCalls slow = shard.host().slowCalls();
-    if (attempt.isQuery() && queued.isEmpty() && sequencer == null && !slow.delays(attempt) && !hasOverdueReminders()) {
+    if (attempt.isQuery()
+        && queued.isEmpty()
+        && sequencer == null
+        && !slow.delays(attempt)
+        && !hasOverdueReminders()) {
       long beganNanos = shard.host().loop().nanos();
       if (live().unreadable() instanceof Answer refusal) {
         decodingStopped();
@@ -589,7 +598,9 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
   }
 
   private void runTimed() {
-    if (queued.isEmpty() || isHeld() || awaitsReminders) { return; }
+    if (queued.isEmpty() || isHeld() || awaitsReminders) {
+      return;
+    }
     if (affairs != null && !affairs.runOverdueReminders()) {
       awaitsReminders = true;
       shard.afterCommit(home.pinned(this::requestAttention));

@@ -51,8 +51,8 @@ final class BatchOrderer {
     /** Says that there is something new to save. */
     void request();
 
-/** Says that ordering waits for the save that has been asked for. */
-void hurry();
+    /** Says that ordering waits for the save that has been asked for. */
+    void hurry();
   }
 
   private final Shard shard;
@@ -290,7 +290,10 @@ void hurry();
   }
 
   private boolean ready(CopyProgress follower, UpdateBatch next) {
- if (seat.awaitsReminder(next)) { saver.hurry(); return false; }
+    if (seat.awaitsReminder(next)) {
+      saver.hurry();
+      return false;
+    }
     return next.first() < follower.awaitsBuildAt
         && verdicts.hasRoomFor(follower)
         && !condemned.holdUp(next)

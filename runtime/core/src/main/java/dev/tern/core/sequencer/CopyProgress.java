@@ -201,7 +201,8 @@ final class CopyProgress {
         next.position(),
         next.verdicts(),
         next.heavy(),
-        next.storeLagMs(), Stream.concat(held.keys().stream(), next.keys().stream()).toList());
+        next.storeLagMs(),
+        Stream.concat(held.keys().stream(), next.keys().stream()).toList());
   }
 
   /** Notes a push that is about to leave. */

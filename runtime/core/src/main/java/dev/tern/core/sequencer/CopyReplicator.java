@@ -1,12 +1,12 @@
 package dev.tern.core.sequencer;
 
-import dev.tern.core.activation.Activation;
-import dev.tern.core.link.ConfirmedKey;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
+import dev.tern.core.activation.Activation;
 import dev.tern.core.activation.SavePacer;
 import dev.tern.core.directory.Topology;
+import dev.tern.core.link.ConfirmedKey;
 import dev.tern.core.link.ShardMessage;
 import dev.tern.core.link.ShardMessage.Ahead;
 import dev.tern.core.link.ShardMessage.Cached;
@@ -43,7 +43,8 @@ public final class CopyReplicator {
   private final Sequencer.Seat seat;
   private final SavePacer pace;
   private final List<CopyProgress> followers = new ArrayList<>(4);
-  private final RecentDeltas tail = new RecentDeltas(); private final RecentKeys keys;
+  private final RecentDeltas tail = new RecentDeltas();
+  private final RecentKeys keys;
   private final SendPacer conveyor;
   private boolean headerChanged;
 
@@ -52,13 +53,15 @@ public final class CopyReplicator {
 
   CopyReplicator(Shard shard, Activation activation, Sequencer.Seat seat, SavePacer pace) {
     this.shard = shard;
-    this.id = activation.id(); this.keys = new RecentKeys(shard, activation, seat, pace::request);
+    this.id = activation.id();
+    this.keys = new RecentKeys(shard, activation, seat, pace::request);
     this.seat = seat;
     this.pace = pace;
     this.conveyor = new SendPacer(shard, SENT_BYTES_A_MS);
   }
 
-  public void readHeader(Input in) { keys.loaded();
+  public void readHeader(Input in) {
+    keys.loaded();
     followers.addAll(in.readList(each -> CopyProgress.read(each, seat.savedVersion())));
   }
 
@@ -179,10 +182,16 @@ public final class CopyReplicator {
     followers.forEach(follower -> take(follower, Long.MAX_VALUE));
   }
 
-  RecentKeys keys() { return keys; }
+  RecentKeys keys() {
+    return keys;
+  }
 
-  /** The chosen keys that a region may lack, for a state that it is shown {@link #whenFollowing}. */
-  List<ConfirmedKey> keysFor(int region) { return keys.after(follower(region).cachedVersion, region); }
+  /**
+   * The chosen keys that a region may lack, for a state that it is shown {@link #whenFollowing}.
+   */
+  List<ConfirmedKey> keysFor(int region) {
+    return keys.after(follower(region).cachedVersion, region);
+  }
 
   List<CopyProgress> followers() {
     return followers;
@@ -222,7 +231,8 @@ public final class CopyReplicator {
       follower.awaitFrom(shard.host().loop().millis());
       pace.request();
     }
-    if (!mayShow(follower)) { follower.afterSave = show;
+    if (!mayShow(follower)) {
+      follower.afterSave = show;
     } else {
       show.run();
     }
@@ -312,11 +322,16 @@ public final class CopyReplicator {
       mark();
     }
     for (CopyProgress follower : followers) {
-      if (follower.afterSave instanceof Runnable show && mayShow(follower)) { follower.afterSave = null; show.run(); } }
- if (!keys.isEmpty()) {
-   long version = seat.savedVersion();
-   shard.afterCommit(() -> forgetKeysThrough(version));
- } }
+      if (follower.afterSave instanceof Runnable show && mayShow(follower)) {
+        follower.afterSave = null;
+        show.run();
+      }
+    }
+    if (!keys.isEmpty()) {
+      long version = seat.savedVersion();
+      shard.afterCommit(() -> forgetKeysThrough(version));
+    }
+  }
 
   private void forgetKeysThrough(long confirmedVersion) {
     keys.forgetThrough(
@@ -364,15 +379,19 @@ public final class CopyReplicator {
       follower.withheld = new ArrayList<>(fresh);
       return;
     }
-    if (!shard.reaches(follower.region) || !keys.knownAfter(follower.cachedVersion)) { follower.catchingUp = true;
+    if (!shard.reaches(follower.region) || !keys.knownAfter(follower.cachedVersion)) {
+      follower.catchingUp = true;
       return;
     }
     Collection<VerdictPage> pages = follower.catchingUp ? follower.untaken : fresh;
     List<Step> steps = follower.baseVersion == version ? List.of() : stepsSince(follower);
     // A copy takes a snapshot even if it has missed the push before.
- boolean followsOn = !follower.catchingUp && (steps.isEmpty() || steps.getFirst().baseVersion() != Step.NO_BASE);
- List<ConfirmedKey> newKeys = keys.after(followsOn ? follower.baseVersion : follower.cachedVersion, follower.region);
- long verdicts = 0; int stepBytes = ConfirmedKey.BYTES * newKeys.size();
+    boolean followsOn =
+        !follower.catchingUp && (steps.isEmpty() || steps.getFirst().baseVersion() != Step.NO_BASE);
+    List<ConfirmedKey> newKeys =
+        keys.after(followsOn ? follower.baseVersion : follower.cachedVersion, follower.region);
+    long verdicts = 0;
+    int stepBytes = ConfirmedKey.BYTES * newKeys.size();
     List<byte[]> lastPages = new ArrayList<>(1);
     int lastBytes = 0;
     for (VerdictPage page : pages) {
@@ -401,7 +420,8 @@ public final class CopyReplicator {
             follower.position,
             lastPages,
             heavy,
-            shard.exit().lagMs(), newKeys);
+            shard.exit().lagMs(),
+            newKeys);
     boolean taken =
         !heavy
             && verdicts <= shard.host().thresholds().updatesAtOnce()

@@ -1,21 +1,21 @@
 package dev.tern.core.sequencer;
 
-import dev.tern.core.link.ConfirmedKey;
-import java.util.ArrayList;
-import java.util.List;
 import dev.tern.api.spi.Answer;
 import dev.tern.core.CallId;
 import dev.tern.core.call.AnswerCodec;
 import dev.tern.core.call.CallDates;
 import dev.tern.core.call.VerdictRun;
+import dev.tern.core.link.ConfirmedKey;
 import dev.tern.core.shard.HostStats;
 import dev.tern.core.shard.OutcomeStore;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.StoredOutcome;
 import dev.tern.core.state.RecordedUpdate;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -146,13 +146,15 @@ final class KeyVerdicts {
   /** Takes up the verdicts of a batch that has been run. */
   void adopt(Judge judge, int region) {
     unsaved.putAll(judge.decided);
-    judge.decided.forEach((id, outcome) -> {
-      unsavedBytes += AnswerCodec.payloadBytes(outcome.answer());
-      if (id.chosen() && outcome.answer() instanceof Answer.Confirmed it) {
-        unsavedChosen.add(new RecentKeys.Key(ConfirmedKey.hashOf(id), it.version(), region, shard.clockS()));
-      }
-    });
-shard.host().stats().add(HostStats.Event.KEY_ORDERED_BEFORE, judge.repeats);
+    judge.decided.forEach(
+        (id, outcome) -> {
+          unsavedBytes += AnswerCodec.payloadBytes(outcome.answer());
+          if (id.chosen() && outcome.answer() instanceof Answer.Confirmed it) {
+            unsavedChosen.add(
+                new RecentKeys.Key(ConfirmedKey.hashOf(id), it.version(), region, shard.clockS()));
+          }
+        });
+    shard.host().stats().add(HostStats.Event.KEY_ORDERED_BEFORE, judge.repeats);
     shard.host().stats().add(HostStats.Event.KEY_TOO_OLD, judge.tooOld);
   }
 
@@ -162,20 +164,26 @@ shard.host().stats().add(HostStats.Event.KEY_ORDERED_BEFORE, judge.repeats);
 
   /** Forgets the verdicts since the last checkpoint, which are about to be given again. */
   void revert() {
-    unsaved.clear(); unsavedChosen.clear();
+    unsaved.clear();
+    unsavedChosen.clear();
     unsavedBytes = 0;
   }
 
   /** Sets the verdicts so far aside for the next {@link #save}. */
   void checkpoint() {
-    saving.putAll(unsaved); if (savingChosen.addAll(unsavedChosen)) { seat.noteKeys(); }
+    saving.putAll(unsaved);
+    if (savingChosen.addAll(unsavedChosen)) {
+      seat.noteKeys();
+    }
     revert();
   }
 
   /** Adds the verdicts of the checkpoint to the open batch, which must also hold its state. */
   void save(RecentKeys recent) {
     saving.forEach((id, it) -> shard.outcomes().keep(key(id), it.arrivingAt(shard.clockS())));
-    saving.clear(); recent.add(savingChosen); savingChosen.clear();
+    saving.clear();
+    recent.add(savingChosen);
+    savingChosen.clear();
   }
 
   /** Ends the lookups that are under way. */
@@ -206,7 +214,10 @@ shard.host().stats().add(HostStats.Event.KEY_ORDERED_BEFORE, judge.repeats);
     return reading;
   }
 
-  /** A task's records are among the same outcomes, so an id is changed to keep clear of them. This undoes itself. */
+  /**
+   * A task's records are among the same outcomes, so an id is changed to keep clear of them. This
+   * undoes itself.
+   */
   static CallId storedAs(CallId id) {
     return id.withClient(~id.client());
   }

@@ -1,9 +1,9 @@
 package dev.tern.core.sequencer;
 
-import dev.tern.core.activation.Activation;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
 import dev.tern.core.CallId;
+import dev.tern.core.activation.Activation;
 import dev.tern.core.link.ConfirmedKey;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.StoreKeys;
@@ -124,7 +124,8 @@ final class RecentKeys {
   }
 
   private void addTo(List<Key> found, Store.Entry row, int idAt) {
-    CallId id = KeyVerdicts.storedAs(CallId.read(new Input(row.key(), idAt, row.key().length - idAt)));
+    CallId id =
+        KeyVerdicts.storedAs(CallId.read(new Input(row.key(), idAt, row.key().length - idAt)));
     if (!id.chosen()) {
       return;
     }

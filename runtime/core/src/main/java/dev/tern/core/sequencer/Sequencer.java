@@ -104,9 +104,16 @@ public final class Sequencer {
 
           @Override
           public void request() {
-            requestSave(); }
+            requestSave();
+          }
 
- @Override public void hurry() { if (publicationWanted) { pace.hurry(); } } };
+          @Override
+          public void hurry() {
+            if (publicationWanted) {
+              pace.hurry();
+            }
+          }
+        };
     this.orderer = new BatchOrderer(shard, activation, seat, feed, verdicts, room, saver);
   }
 

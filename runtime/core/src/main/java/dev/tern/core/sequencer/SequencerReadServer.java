@@ -23,6 +23,7 @@ public final class SequencerReadServer {
         position,
         version == glance.version() ? null : state,
         glance.epoch(),
-        glance.sentMs(), sequencer.feed().keysFor(region));
+        glance.sentMs(),
+        sequencer.feed().keysFor(region));
   }
 }

@@ -13,8 +13,8 @@ public final class ShardFlags {
     QUARANTINE('q'),
 
     /** It holds pages of the keys that other regions have had confirmed. */
- CONFIRMED_KEYS('k'),
-/** It holds pieces of a {@link StagedValue}. */
+    CONFIRMED_KEYS('k'),
+    /** It holds pieces of a {@link StagedValue}. */
     STAGING('s'),
 
     /** Though it is sealed, it has not begun to bequeath its copies' receipts. */

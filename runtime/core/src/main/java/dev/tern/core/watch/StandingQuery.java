@@ -49,7 +49,8 @@ final class StandingQuery {
   private static final class Watcher {
     WatchCursor seen = WatchCursor.START;
     @Nullable Consumer<Change> waiting;
-    long heardAtMs; long askedMs;
+    long heardAtMs;
+    long askedMs;
 
     /** Null if it is another region's topic. */
     @Nullable Audience audience;
@@ -135,7 +136,8 @@ final class StandingQuery {
     Watcher watcher = watchers.computeIfAbsent(await.watch(), _ -> new Watcher());
     waiting += watcher.waiting == null ? 1 : 0;
     watcher.waiting = tell;
-    watcher.seen = await.seen(); watcher.askedMs = await.askedMs();
+    watcher.seen = await.seen();
+    watcher.askedMs = await.askedMs();
     nameBytes = Math.max(nameBytes, await.audience().first().length());
     watcher.audience = ofClient ? await.audience() : null;
     watcher.heardAtMs = loop.millis();

@@ -39,7 +39,9 @@ final class ConfirmedPrefixTest {
             List.of(step),
             0,
             List.of(),
-            false, 0, List.of()));
+            false,
+            0,
+            List.of()));
 
     byte[] change = Objects.requireNonNull(prefix.takeChange(saved));
     assertThat(Delta.apply(saved, new Input(change))).isEqualTo(pushed);

@@ -113,7 +113,14 @@ final class Router {
       Consumer<Response> respond) {
     if (target.isUnder("actors", 3)) {
       require(HttpMethod.POST, request);
-      if (punctuality.admit(waitedMs, it -> respond.accept(gateway.counted(LoadShedder.gaveUp(it) && actors.isQuery(target) ? LoadShedder.BEHIND : it)))
+      if (punctuality.admit(
+              waitedMs,
+              it ->
+                  respond.accept(
+                      gateway.counted(
+                          LoadShedder.gaveUp(it) && actors.isQuery(target)
+                              ? LoadShedder.BEHIND
+                              : it)))
           instanceof Consumer<Response> inTime) {
         try {
           actors.call(pass, target, request.headers(), body, inTime);
@@ -124,7 +131,8 @@ final class Router {
     } else if (target.isUnder("receipts", 1)) {
       require(HttpMethod.GET, request);
       target.allowOnly(List.of());
-      if (punctuality.admit(waitedMs, it -> respond.accept(LoadShedder.toRead(it))) instanceof Consumer<Response> inTime) {
+      if (punctuality.admit(waitedMs, it -> respond.accept(LoadShedder.toRead(it)))
+          instanceof Consumer<Response> inTime) {
         actors.inquire(pass, target.path().get(2), body.length, inTime);
       }
     } else {

@@ -75,7 +75,7 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
   private final SlowClientBuffers.Share share;
   private final UnparsedBytes unparsed;
   private final SocketPulse pulse;
-  
+
   private final SocketSession session;
   private final OpenSockets among;
 
@@ -242,7 +242,7 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
         flushSoon();
       }
       case PongWebSocketFrame _ -> pulse.heardPong(frame.content());
-case CloseWebSocketFrame _ -> close(WebSocketCloseStatus.NORMAL_CLOSURE, "");
+      case CloseWebSocketFrame _ -> close(WebSocketCloseStatus.NORMAL_CLOSURE, "");
       default -> close(WebSocketCloseStatus.INVALID_MESSAGE_TYPE, "send JSON, as text");
     }
   }

@@ -1,8 +1,8 @@
 package dev.tern.server.http;
 
-import io.netty.buffer.ByteBuf;
 import dev.tern.core.caller.OpenWatch;
 import dev.tern.core.port.Loop;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
@@ -51,7 +51,9 @@ final class SocketPulse {
     this.pinged = pinged;
   }
 
-  /** Call this at the greeting: what is written before a watch of presence holds up its pings too. */
+  /**
+   * Call this at the greeting: what is written before a watch of presence holds up its pings too.
+   */
   void beginMarking() {
     marking = true;
   }

@@ -150,8 +150,11 @@ final class SocketSession {
         boolean fresh = message.flag("fresh");
         Request request = dated(asked, message);
         Reply reply = new Reply(id);
-        Consumer<Response> first = request.method().kind() == ActorMethod.Kind.QUERY ? it -> reply.first(LoadShedder.toRead(it)) : reply::first;
- if (door.punctuality().admit(0, first) instanceof Consumer<Response> inTime) {
+        Consumer<Response> first =
+            request.method().kind() == ActorMethod.Kind.QUERY
+                ? it -> reply.first(LoadShedder.toRead(it))
+                : reply::first;
+        if (door.punctuality().admit(0, first) instanceof Consumer<Response> inTime) {
           open(
               reply,
               inTime,

@@ -1,7 +1,5 @@
 package dev.tern.server.http;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,6 +11,8 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The caller is patient here, so only the gateway can end a call in time. */
@@ -48,7 +48,9 @@ class LateCallsTest {
       ask(socket, HELLO);
 
       String call = "{'id':1,'op':'call','actor':'SingleLog','key':'silent','method':'entries'}";
-      assertThat(ask(socket, call)).contains("this node is", "behind", "refused"); } }
+      assertThat(ask(socket, call)).contains("this node is", "behind", "refused");
+    }
+  }
 
   @ParameterizedTest
   @CsvSource({"entries, '[]', refused", "append, '[\"a\"]', in_doubt"})

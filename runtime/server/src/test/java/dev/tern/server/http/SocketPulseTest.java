@@ -1,6 +1,5 @@
 package dev.tern.server.http;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.core.caller.OpenWatch;
@@ -13,7 +12,7 @@ import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a socket's watch of presence is told of its client's life. */
 final class SocketPulseTest {
@@ -130,14 +129,16 @@ final class SocketPulseTest {
   private void push(int messages, int bytes) {
     for (int i = 0; i < messages; i++) {
       channel.writeOutbound("a value");
-      pulse.wroteMessage(bytes); }
- channel.flush();
+      pulse.wroteMessage(bytes);
+    }
+    channel.flush();
   }
 
   private void read(int frames) {
     for (int i = 0; i < frames; i++) {
       if (channel.outboundMessages().poll() instanceof PingWebSocketFrame ping) {
-        pulse.heardFrame(); pulse.heardPong(ping.content());
+        pulse.heardFrame();
+        pulse.heardPong(ping.content());
       }
     }
   }

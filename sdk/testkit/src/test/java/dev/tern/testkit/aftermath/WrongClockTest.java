@@ -1,12 +1,12 @@
 package dev.tern.testkit.aftermath;
 
-import dev.tern.core.port.Address;
-import dev.tern.core.ActorId;
-import dev.tern.core.cluster.Routes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.spi.Answer;
+import dev.tern.core.ActorId;
 import dev.tern.core.cluster.RegionClock;
+import dev.tern.core.cluster.Routes;
+import dev.tern.core.port.Address;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.world.SimLinks;
@@ -19,7 +19,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Three nodes, of which one has a wrong wall clock. Each hosts some of the actors. */
 final class WrongClockTest {
@@ -148,9 +147,11 @@ final class WrongClockTest {
     node(town, 0).process().stepWallClock(2 * HOUR_MS);
     town.world.runForMs(2 * SETTLED_MS);
 
-    assertOnlyTheFirstNodesHaveFired(town); }
+    assertOnlyTheFirstNodesHaveFired(town);
+  }
 
- @Test void soDoTwoThatRestartWithoutTheThird() {
+  @Test
+  void soDoTwoThatRestartWithoutTheThird() {
     Town town = new Town(1, 3);
     remindAll(town, HOUR_MS);
     node(town, 0).process().stepWallClock(2 * HOUR_MS);
@@ -164,9 +165,10 @@ final class WrongClockTest {
     node(town, 1).start();
     town.world.runForMs(2 * SETTLED_MS);
 
-    assertOnlyTheFirstNodesHaveFired(town); }
+    assertOnlyTheFirstNodesHaveFired(town);
+  }
 
- /** No clock is wrong, but what the others tell is old when it comes. */
+  /** No clock is wrong, but what the others tell is old when it comes. */
   @Test
   void slowLinksSetNoClockBack() {
     Town town = new Town(3, 1);
@@ -231,7 +233,8 @@ final class WrongClockTest {
         ACTORS.stream()
             .filter(
                 key ->
-                    routes.owner(ActorId.of(PouchType.INSTANCE.id(), key).shard()) instanceof Address it
+                    routes.owner(ActorId.of(PouchType.INSTANCE.id(), key).shard())
+                            instanceof Address it
                         && it.host().equals(node(town, 0).name()))
             .toList();
     assertThat(town.gold(early)).isNotEmpty().containsOnly(101L);

@@ -19,7 +19,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A host answers a keyed HTTP update while its store is away, and dies. The key is sent again. */
 final class UnjournaledKeyTest {
@@ -97,7 +96,7 @@ final class UnjournaledKeyTest {
   /** Nothing outside the region has heard of the update, and nothing within it remembers it. */
   @Test
   void ifTheRegionWasCutOffTooItsRepeatIsAppliedOnceAsANewCall() {
-Request lost = ticker.tick(true);
+    Request lost = ticker.tick(true);
     SimLinks.Cut partition = ticker.cut((from, to) -> !from.region().equals(to.region()));
     loseWithItsRegion(lost);
     ticker.cluster.links().remove(partition);
@@ -105,10 +104,10 @@ Request lost = ticker.tick(true);
 
     overHttp(ticker.tick(true), true);
     assertThat(overHttp(lost, true)).isInstanceOf(Answer.Confirmed.class);
- assertThat(overHttp(lost, true)).isInstanceOf(Answer.Confirmed.class);
+    assertThat(overHttp(lost, true)).isInstanceOf(Answer.Confirmed.class);
 
- assertThat(ticker.latest(TickerRef.Requests.ticks(KEY))).isEqualTo(2);
- assertThat(ticker.latest(TickerRef.Requests.late(KEY))).isOne();
+    assertThat(ticker.latest(TickerRef.Requests.ticks(KEY))).isEqualTo(2);
+    assertThat(ticker.latest(TickerRef.Requests.late(KEY))).isOne();
   }
 
   /** The store has been quick, and the power goes in the moment of the answer. */
@@ -133,7 +132,8 @@ Request lost = ticker.tick(true);
     SimLinks.Cut partition = ticker.cut((from, to) -> !from.region().equals(to.region()));
     world.runForMs(5000L + offsetMs);
     ticker.cluster.links().loseBehindCuts();
-    // By chance, the host may take over a second to learn of the loss. The store then counts as away.
+    // By chance, the host may take over a second to learn of the loss. The store then counts as
+    // away.
     Request first;
     long tookMs;
     int updates = 0;

@@ -1,11 +1,11 @@
 package dev.tern.testkit.copies;
 
-import dev.tern.core.port.Protocol;
 import static dev.tern.testkit.copies.TickerCluster.KEY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
+import dev.tern.core.port.Protocol;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.world.SimLinks;
 import java.util.ArrayList;

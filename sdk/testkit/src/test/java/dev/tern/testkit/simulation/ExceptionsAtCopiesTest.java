@@ -66,18 +66,19 @@ final class ExceptionsAtCopiesTest implements StoppableType.Judge {
     scenario.deploy(new Catalog(List.of(new StoppableType<>(MultiProbeType.INSTANCE, this))));
     scenario.partition();
     List<Answer> answers = scenario.call(scenario.inEast, append(1));
- scenario.settled(scenario.inEast, append(2));
+    scenario.settled(scenario.inEast, append(2));
 
- runsToStop = 2; restart(scenario.east);
- assertThat(viewInEast()).containsExactly(0L, 2L);
+    runsToStop = 2;
+    restart(scenario.east);
+    assertThat(viewInEast()).containsExactly(0L, 2L);
 
- scenario.heal(); world.runForMs(10_000);
- assertThat(answers).last().isInstanceOf(Answer.Confirmed.class);
- assertThat(viewInEast()).containsExactly(0L, 1L, 2L);
+    scenario.heal();
+    world.runForMs(10_000);
+    assertThat(answers).last().isInstanceOf(Answer.Confirmed.class);
+    assertThat(viewInEast()).containsExactly(0L, 1L, 2L);
   }
 
   @Test
-  
   void aKeyThatAnotherRegionHasHadConfirmedIsNotShownTwice() {
     Request keyed = append(1).withIdempotencyKey("k");
     scenario.settled(scenario.inWest, keyed);

@@ -28,7 +28,6 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An attempt is held on its way until its outcome has been forgotten, and then arrives. */
 final class HeldAttemptTest {
@@ -308,27 +307,30 @@ final class HeldAttemptTest {
   /** Its date has become a current one, and nothing else tells it from a new call. */
   @Test
   void butItIsANewCallIfTheLeapIsToldOnlyOnceTheOutcomeHasGone() {
-leapToldLate = true;
+    leapToldLate = true;
     CallMessage.Call held = repeatInEastWhileCutOffAndAhead(Kind.SINGLE, false);
     restartEast(0);
     scenario.world.runForMs(35 * MINUTE_MS);
     scenario.heal();
     scenario.world.runForMs(MINUTE_MS);
 
-    deliver(scenario.inEast, held); deliver(scenario.inEast, held);
+    deliver(scenario.inEast, held);
+    deliver(scenario.inEast, held);
 
- assertThat(log(Kind.SINGLE)).containsExactly(1L, 1L); }
+    assertThat(log(Kind.SINGLE)).containsExactly(1L, 1L);
+  }
 
- /** A node dates such a request as it arrives. */
+  /** A node dates such a request as it arrives. */
   @Test
   void soIsALateHttpRequestThatBearsNoDate() {
     Request undated = first(Kind.SINGLE, true);
     scenario.settled(scenario.inWest, undated);
     forget(Kind.SINGLE);
 
-    scenario.settled(scenario.inWest, undated); scenario.settled(scenario.inWest, undated);
+    scenario.settled(scenario.inWest, undated);
+    scenario.settled(scenario.inWest, undated);
 
- assertThat(log(Kind.SINGLE)).containsExactly(1L, 9L, 1L);
+    assertThat(log(Kind.SINGLE)).containsExactly(1L, 9L, 1L);
   }
 
   /** As an HTTP caller with a right clock dates its calls. */

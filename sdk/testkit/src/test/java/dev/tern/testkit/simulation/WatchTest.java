@@ -27,7 +27,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** That changes are pushed promptly and cheaply, in virtual time. Safety is the simulation's. */
 final class WatchTest {
@@ -193,7 +192,6 @@ final class WatchTest {
   }
 
   @Test
-  
   void evenIfItWasHeldUpOnItsWayToTheClient() {
     append(west, 1);
     // Only some connections hold what a cut stops.

@@ -1,10 +1,8 @@
 package dev.tern.simulator.recovery;
 
-import dev.tern.core.ActorId;
-import java.util.HashMap;
-import java.util.Map;
 import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
+import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
 import dev.tern.core.call.UpdateReceipt;
 import dev.tern.core.copy.StoppedCopy;
@@ -16,9 +14,9 @@ import dev.tern.testkit.cluster.SimRegion;
 import dev.tern.testkit.invariant.Violation;
 import dev.tern.testkit.world.World;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -33,7 +31,7 @@ final class KeptReceipts {
 
   private final World world;
   private final List<Issued> issued;
-  
+
   /** By actor, since a client numbers its updates for each. */
   private final Map<ActorId, List<CallId>> journals = new HashMap<>();
 
@@ -87,7 +85,7 @@ final class KeptReceipts {
             answer -> answer instanceof Answer.Confirmed);
     boolean applied = RecoveryWorkload.logIn(actor.look(), state).contains(it.tag());
     boolean journaled = journals.getOrDefault(actor.id(), List.of()).contains(receipt.id());
- if (journaled) {
+    if (journaled) {
       world.count("recovery: a journaled update was restored");
     }
     if (applied != (told instanceof Answer.Confirmed)
