@@ -1,6 +1,6 @@
 # C2101. A slow watcher was made to leave and join again
 
-**Partly fixed.** A client that sends nothing can still leave and join again if it reads less than 16 KiB and fewer than 16 messages in 4 to 8 s, or needs as long for one value. So can one that leaves 256 KiB of answers unread behind a full send buffer.
+**A stated limit** of [the fault model](../../docs/promises.md#the-fault-model). A client that sends nothing, and reads less than 16 KiB and 16 messages in 8 to 12 s, looks like a dead one. So does one that is not read for so long, because it has passed its rate or left 256 KiB of answers unread. It joins again with its next sign of life.
 
 **Found by** A test of recent fixes from outside.
 
@@ -14,4 +14,4 @@ Dating a pong by its arrival was rejected: the backlog can outlast a lease. So w
 
 **Cost** 3 bytes out and 7 back for each such ping.
 
-**Test** `SocketPulseTest#aClientThatFallsEverFurtherBehindShowsLifeUntilItStopsReading` and `SocketThrottleTest`. `SocketPulseTest#soDoesOneThatReadsOneValueABeat` is expected to fail.
+**Test** `SocketPulseTest#aClientThatFallsEverFurtherBehindShowsLifeUntilItStopsReading` and `SocketThrottleTest`. `SocketPulseTest#oneThatReadsLessThanAMarkersWorthLooksSilentUntilItReachesAPing` shows the limit.

@@ -1,6 +1,6 @@
 # C902. A player whose link went silent stayed present, behind a proxy for good
 
-**Partly fixed** for every client that answers pings, as RFC 6455 demands.
+**Fixed.**
 
 **Found by** A test of the clients from outside.
 
@@ -14,10 +14,11 @@
 | --- | --- |
 | Close a silent socket, and let the lease run out | The two waits add up to more than 12 s. |
 | Have the clients send pings of their own | Released clients do not, and a browser stops the timers of a hidden page. |
-| Demand pongs of every client | The protocol's page never asked for them, and clients that are written by hand would be made to leave while they watch. One that ignores the ping before its greeting is judged by its connection alone, as before. |
+| Judge a client that has never answered a ping by its connection alone | It was so at first, and such a client stayed present for good. |
+| Admit presence only after a pong | A client that calls often shows life without one. |
 
 **Cost** A present socket's lease is written every 4 s, where it was 5. In wire format 7, `Await` has an `Audience`, and a report has the silence.
 
-**Left** A client that answers no ping sends the same whether it lives or not, so ending its presence would end that of live ones too. `SocketPulseTest#aClientThatHasNeverAnsweredAPingDoesNotStayPresentForGood` is expected to fail.
+**Every client is held to it.** One that answers no ping, against RFC 6455, and sends nothing else leaves after 12 s. `SocketPulseTest#aSocketIsClosedAfterAMinuteOfSilence` holds that.
 
 **Test** `SocketPulseTest`, and `PresenceTest#aGatewaysClientLeavesTwelveSecondsAfterItsLastSignOfLifeAndJoinsWithTheNext`.

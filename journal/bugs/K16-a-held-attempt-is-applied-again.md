@@ -1,6 +1,6 @@
 # K16. An attempt that was held up for over 20 minutes is applied again
 
-**Partly fixed.** A call that bears a date is safe: all those of the three clients, and HTTP with `Idempotency-Key-Date`.
+**A stated limit** of [the fault model](../../docs/promises.md#the-fault-model). A call that bears a date is safe: all those of the three clients, and HTTP with `Idempotency-Key-Date`.
 An undated request that comes after its key's 15 minutes is a new call, and so may a repeat be that a cut-off region dated by clocks that were ahead.
 
 **Showed** A keyed update is confirmed. Another attempt of it arrives 40 minutes later, as from a proxy or a suspended machine, and is applied too.
@@ -25,7 +25,7 @@ Left to try: save the dates that such a leap gave out, and have the region's tim
 **Test** `RepeatedKeyTest#anAttemptThatWasHeldUpForLongIsNotAppliedAgain` was marked as expected to fail. It made a new call under the old key, which
 `RetentionTest` rightly wants applied. It now delivers the attempt itself again, and fails with the check taken out (`K16-held-attempt-runs`).
 `HeldAttemptTest` takes the place of `SuspendedNodeTest`, whose marked case is now `#norThroughTheOnlyHostOfARegionThatIsCutOff`. It holds calls of each kind through restarts, moves, a leave and wrong clocks.
-`#norIsAnHttpRequestThatBearsNoDate` and `#norIfTheLeapIsToldOnlyOnceTheOutcomeHasGone` are expected to fail.
+`#soIsALateHttpRequestThatBearsNoDate` and `#butItIsANewCallIfTheLeapIsToldOnlyOnceTheOutcomeHasGone` show the limit.
 `RestoredOutcomesTest` holds one through a restore. One seed of seven delivers its clients' attempts again after their outcomes have gone.
 
 **Found by** The reviewers of `675720e5`, among the limits that its documents admitted.

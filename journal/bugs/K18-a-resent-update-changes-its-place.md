@@ -1,6 +1,6 @@
 # K18. An HTTP update that is lost and sent again changes its place
 
-**Partly fixed.** What is left are the cases in which [no server can do better](#what-no-server-can-do).
+**Fixed,** but for the one case in which [no server can do better](#what-no-server-can-do). That is a stated limit.
 
 **Showed** A keyed update is answered as tentative, and is lost with its host. Another update is then made. The first is sent again under its key, and is
 confirmed after the second (promise 3). It was seen with real nodes once, in [run 6 of the check of the promises](../../tests/promises/RESULTS.md#run-6-588ff4e5), where one node was killed while the store was stalled. It broke R3.c, R6.a and R9.
@@ -24,7 +24,7 @@ The other cases could still be narrowed, by waiting for a neighbour's acknowledg
 A caller that was answered has the receipt, though. Asking for it rejects the update as lost, a repeat is then told the same, and the order holds. That [works after a partition](M9-outcomes-expire-in-a-partition.md) too.
 
 **Test** Six cases of `UnjournaledKeyTest` failed before, and pass. They cover each way to an early answer, a successor that has restarted, and one whose store is away. Two more guard the other side.
-`#andThoughItsWholeRegionRestarts` fails without the notes abroad. `#evenIfTheRegionWasCutOff` is the case of the proof, and is expected to fail.
+`#andThoughItsWholeRegionRestarts` fails without the notes abroad. `#ifTheRegionWasCutOffTooItsRepeatIsAppliedOnceAsANewCall` is the case of the proof.
 `RepeatedKeyTest#anUpdateThatIsLostAndSentAgainDoesNotFollowOneThatWasSentAfterItsAnswer`, in which one Java client repeats the key of another, failed until such keys were noted. `#aKeyThatWaitsForTheNotes*` guards the order of a stream.
 Two other cases there, and one of `ReceiptRecordTest`, need a lost key to be confirmed on its repeat. They now restart the region that has the note, and assert what they did before.
 
@@ -63,9 +63,6 @@ The cluster's state and its input are equal in both, so it does the same in both
 So it must put A's key beyond the fault's reach *before* it answers, or reject every unknown key for the 15 minutes after each power cut.
 A date on the key would narrow that to keys first sent before the region came back, most of which were only refused in the outage, and are owed a retry.
 
-Beyond a power cut's reach there is only a disk, or another region's acknowledgement, which takes longer. Two cases are left, in which Tern does not wait for either.
+Beyond a power cut's reach there is only a disk, or another region's acknowledgement, which takes longer. One case is left: the store is away, or silent for the second that the call can wait, no other region gets the note, and the region then loses power. Promise 5 demands an answer with neither.
 
-| the region loses power before the commit, and | why the answer does not wait |
-| --- | --- |
-| its store is away, or has been silent for the second that the call can wait, and no other region gets the note | Promise 5 demands an answer with neither. |
-| its commits have long been taking over 100 ms, and another region seemed in reach, but lost power too, or the link had failed in the last 1.5 s | This is a choice. Each such answer on a slow store would take up to a second. |
+The update used to skip the wait also on a store that had long been slow, while another region seemed in reach. That was a choice, and is gone: such an answer now takes as long as its commit, up to a second. `#evenIfItsCommitsHaveLongBeenSlow` holds that.

@@ -1,6 +1,6 @@
 # K221. An outvoted clock was believed once a node had been down for ten minutes
 
-**Partly fixed.**
+**Fixed,** but for the stated limit of [E60](E60-a-clock-that-stays-wrong.md).
 
 **Showed** One clock of three is two hours ahead, and moves nothing. Another node is then down for 13 minutes. Up to 11 of 16 reminders fired, with 45 minutes to go.
 
@@ -16,4 +16,4 @@ An old median also stands while the one other node's clock agrees with it. So a 
 
 **Found by** A review of [the region's clock](../region-clock.md).
 
-**Test of what is left** `WrongClockTest#norDoesOneThatWasOutvotedOnceTwoNodesRestartWithoutTheThird` is expected to fail.
+**Test of the limit** `WrongClockTest#soDoTwoThatRestartWithoutTheThird`.

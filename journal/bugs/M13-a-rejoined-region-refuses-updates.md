@@ -1,5 +1,7 @@
 # M13. A region that had joined again refused updates while its heir was out of reach
 
+**Fixed.**
+
 **Showed** Ten minutes after joining, it still refused updates that had a key or came over HTTP, since it was "fetching its idempotency keys" (promise 5).
 
 **Cause** `OpenShard` refused every named id until the heir had sent back the keys of the region's earlier life.
@@ -8,10 +10,10 @@
 
 **Test** `ExceptionsAtCopiesTest#aRegionThatHasJoinedAgainTakesTentativeUpdatesWhileItsHeirIsCutOff`. It failed before, and passes. Two cases of `RejoinTest` expected the refusal, and now expect the key to be applied once.
 
-**Cost** Until its verdict, the view may show a repeated key twice, as in any second region. Such a region still reports that it is not ready.
+**Cost** Such a region still reports that it is not ready.
 
 **Attacked** By reading only. The two cases of `RejoinTest` still demand that the key is applied once, and that the region is not ready.
 
 **Found by** The reviewers of `675720e5`.
 
-**Test of what is left** A view shows a key that its region does not know a second time, as in [M8](M8-one-key-through-two-regions.md). Its case `ExceptionsAtCopiesTest#aKeyThatAnotherRegionHasHadConfirmedIsNotShownTwice` is expected to fail.
+**Twice in a view** Such a region is sent the keys of its earlier life with its first state, [as any cold copy is](../keys-of-other-regions.md).

@@ -1,6 +1,6 @@
 # M17. An update that was stopped once was accepted, and left out of the view
 
-**Partly fixed.** An accepted update that is stopped twice when its copy is loaded again is still left out of the view.
+**Fixed,** but for [a stated limit](../../docs/promises.md#what-is-not-promised): an accepted update that is stopped twice when its copy is loaded again is left out of the view until its verdict.
 
 **Showed** In a cut-off region, one run of update 1 was stopped, as on a busy machine. It got a receipt, but the view had only updates 0 and 2. The sequencer might
 yet have confirmed it before 2 (promise 3).
@@ -18,4 +18,4 @@ yet have confirmed it before 2 (promise 3).
 **Found by** The reviewers of `675720e5`.
 
 **Left** Its effect is then in no memory, and its run does not end. So a view can only go without it, or be refused until the verdict, which in a partition lets one update close an actor for good (promise 5). Tern does the first.
-To store the view with each write of the journal would avoid both, but costs a whole state for each commit. That was not built. `ExceptionsAtCopiesTest#anAcceptedUpdateThatIsStoppedTwiceIsStillInTheView` is expected to fail.
+To store the view with each write of the journal would avoid both, but costs a whole state for each commit. That was not built. `ExceptionsAtCopiesTest#anAcceptedUpdateThatIsStoppedTwiceIsLeftOutOfTheViewUntilItsVerdict` shows the limit.

@@ -1,6 +1,6 @@
 # M8. One idempotency key was applied twice if it was sent through two regions
 
-**Partly fixed.** The key is applied once, but a tentative view can show its update twice until the verdict.
+**Fixed.**
 
 **Showed** A keyed update of a multi-instance actor, repeated through another region, was in the log twice, with no fault (P-2). So was a key
 that a leaving region sent away, if its heir took it before it had heard of the leave (P-3).
@@ -14,7 +14,7 @@ The fix alone would have brought [M9](M9-outcomes-expire-in-a-partition.md)'s do
 **Test** `KeyAppliedTwiceTest#aKeyIsRetriedThroughAnotherRegion` and `#anHeirTakesAKeyBeforeItHasHeardOfTheLeave`, which first showed it. Both failed before, and pass.
 
 **Cost** A filter lookup and a write at the sequencer for each update with a key or over HTTP; the speed of that was not measured. Such an update that was lost or overtaken is now
-first answered as tentative, with an objection, and rejected by the sequencer, so in a cut-off region only after healing. A second region's view may show the update twice until its verdict.
+first answered as tentative, with an objection, and rejected by the sequencer, so in a cut-off region only after healing. 
 The keys move with their actor, which lengthens a handover. Keys that an older build ordered are known only to their own region.
 
 **Attacked** By reading: stops, handovers, failovers, restores and open lookups leave a key one verdict, and a player's name is part of the id before a copy sees it. A sequencer moves only in a leave, and only one region leaves at a time, so its keys have neither G10 nor O4. A key that an older build journaled, and not only ordered, is still known to its own region alone. A withdrawal could outlive its key: [L20](L20-an-applied-key-was-called-lost.md).
@@ -23,6 +23,5 @@ The keys move with their actor, which lengthens a handover. Keys that an older b
 
 **Old keys** A tester repeated keys of `675720e5` through another region after the upgrade, and 514 of 844 were applied again. That release kept them only in the region that took them. [The guide](../../docs/operating/upgrades.md#versions-of-tern) says to repeat them there. To pass them to the sequencer at the upgrade was not tried, and no test shows this, since it takes the old release.
 
-**Twice in a view** A copy is sent states, and not the keys of the updates in them. So it cannot tell that its prefix already has a key which another region took, and applies it on top. The same goes for [M13](M13-a-rejoined-region-refuses-updates.md).
-Only two things would prevent that: to refuse keys while cut off, against promise 5, or to send every key to every following region and store it there, all those of 15 minutes with a copy's first state.
-The second was not built. `ExceptionsAtCopiesTest#aKeyThatAnotherRegionHasHadConfirmedIsNotShownTwice` is expected to fail.
+**Twice in a view** A copy was sent states, and not the keys of the updates in them. So it applied a repeat on top of a prefix that had it, until the verdict. [States now come with their keys](../keys-of-other-regions.md).
+`KeyOfAnotherRegionTest` and `ExceptionsAtCopiesTest#aKeyThatAnotherRegionHasHadConfirmedIsNotShownTwice` hold that.

@@ -1,6 +1,6 @@
 # M82. After a failover onto a slow store, a view went back though its sequencer was well
 
-**Partly fixed.** A view still goes back if every node that knew of it has died, and the sequencer is out of reach or late.
+**Fixed,** but for [a stated limit](../../docs/promises.md#views-do-not-go-back): a view goes back if no node that is left knew of it, and the sequencer is out of reach or late.
 
 **Showed** A store was away, so a host showed a pushed state unsaved. The host died, and the store came back slow. Its successor showed the older, saved state to some 40 calls, and called it stale.
 [The promises](../../docs/promises.md#views-do-not-go-back) allow that only if the sequencer is out of reach or 0.9 s late.
@@ -32,4 +32,7 @@ It costs two messages for each state that is shown unsaved, a round trip within 
 **Left** All three nodes may die, or a region may have only one. If its sequencer is then out of reach too, no fix is possible. Take two histories: in one the region is sent news while its store is away, and shows it, as promise 4 demands; in the other there is no news.
 After the power cut it holds the same bytes in both. Promise 5 has it serve its stored state in the second, so it does in the first. A sequencer that is in reach but late could be told the floor too, and that was not built.
 
-**Test** `ViewFloorTest`. Its `#evenAfterAPowerCutInAPartition` is the case of the proof, and is expected to fail.
+**Test** `ViewFloorTest`. Its `#afterAPowerCutInAPartitionTheViewGoesBackAndSaysThatItIsStale` is the case of the proof.
+
+**Two suspicions,** both true by reading. A stand-in showed a state before its neighbours had it, if a call was short of time. It now waits as a loaded copy does (`#aStandInDoesNotShowAStateEarlyToACallThatIsShortOfTime`).
+And beyond about 45,000 actors on a loop, the neighbours forget the oldest. The host could stop showing news instead. But then each long stall of a busy store would break promise 4, where now it takes a stall, a dead host and a cut together to take a view back. So that is part of the stated limit.

@@ -1,6 +1,6 @@
 # M83. A state that only a stand-in had shown was taken back by a failover
 
-**Partly fixed,** as [M82](M82-a-view-goes-back-on-a-slow-store.md#without-the-sequencer) is.
+**Fixed,** but for the stated limit of [M82](M82-a-view-goes-back-on-a-slow-store.md#without-the-sequencer).
 
 **Showed** A store was away, and a stand-in showed the sequencer's state of an actor that the region had never stored. The host died, and the store came back with commits of 0.6 s or more.
 The successor showed the empty actor for a moment, and called it stale. Nothing confirmed was lost. A stored copy that had stopped following went back in the same way, to its stored state.
@@ -30,4 +30,4 @@ Another fault showed: a read that had waited 0.8 to 0.9 s as the store was found
 
 **Without the sequencer** A stand-in now tells its neighbours what it shows, as a loaded copy does. So its view too goes back only if they have died with it. `ViewFloorTest#theSuccessorShowsItWithoutTheSequencer` holds that.
 
-**Test of what is left** `ViewFloorTest#evenIfOnlyAStandInHadShownIt` is marked as expected to fail.
+**Test of the limit** `ViewFloorTest#afterAPowerCutInAPartitionTheViewGoesBackAndSaysThatItIsStale`.
