@@ -76,8 +76,15 @@ final class EmptyViewGuard {
       return true;
     }
     return region == shard.host().cluster().region()
-        ? storeAway || shard.storeTrouble() != null
+        ? storeAway || mayConfirmNothing()
         : isCutOff(region);
+  }
+
+  /** A region that is cut off may be waiting for its witnesses or its standby. */
+  private boolean mayConfirmNothing() {
+    return shard.storeTrouble() != null
+        || !shard.witnesses().trusted()
+        || shard.host().links().cutOff(shard.number());
   }
 
   private boolean isCutOff(int region) {

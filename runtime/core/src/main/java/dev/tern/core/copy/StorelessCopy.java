@@ -142,7 +142,8 @@ public final class StorelessCopy {
       // It answers an earlier stand-in, and may lack what the region has shown since.
       return;
     }
-    boolean restored = glimpse != null && next.sequencer().era() != glimpse.sequencer().era();
+    if (!next.keys().isEmpty() && shard.batchFull()) { return; }
+boolean restored = glimpse != null && next.sequencer().era() != glimpse.sequencer().era();
     if (stuck || restored || (glimpse != null && next.version() < glimpse.version())) {
       return;
     }
