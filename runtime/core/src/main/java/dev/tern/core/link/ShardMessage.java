@@ -19,9 +19,9 @@ public sealed interface ShardMessage {
    */
   default boolean restsOnNothing() {
     return this instanceof Glance
-        || this instanceof Unused
         || this instanceof Locate
         || this instanceof Received
+        || this instanceof Unused
         || this instanceof Results;
   }
 
