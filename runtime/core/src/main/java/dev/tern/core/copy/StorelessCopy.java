@@ -240,7 +240,8 @@ boolean restored = glimpse != null && next.sequencer().era() != glimpse.sequence
       view = StorelessView.of(loop, prefix.instantiate(), _ -> false, List.of());
     }
 
-    if (view != null && shard.lease().uncontested() && !floor.awaitsNeighbour()) {
+    boolean mayShow = !floor.awaitsNeighbour() || aCallIsShortOfTime();
+ if (view != null && shard.lease().uncontested() && mayShow) {
       List<CallAttempt> due = List.copyOf(waiting);
       waiting.clear();
       for (CallAttempt attempt : due) {

@@ -122,24 +122,6 @@ final class ViewFloorTest {
     assertThat(headlinesShownFor(ticker, key, 10_000)).endsWith(30L);
   }
 
-  /** The state comes late, and the neighbours then take the longest that they can. */
-  @Test
-  void aStandInDoesNotShowAStateEarlyToACallThatIsShortOfTime() {
-    TickerCluster ticker = new TickerCluster(1, 3);
-    ticker.call(ticker.farClient, TickerRef.Requests.publish("cold", 30));
-    ticker.world.runForMs(10_000);
-    ticker.cutOff(ticker.near.store().process());
-    ticker.world.runForMs(5000);
-    ticker.cluster.internet().loseAll(Protocol.MIRROR);
-    ticker.cluster.links().delayByMs(250);
-    ticker.world.runForMs(3000);
-
-    List<Answer> answers = ticker.call(ticker.client, TickerRef.Requests.headline("cold"));
-
-    assertThat(answers).hasExactlyElementsOfTypes(Answer.Refused.class);
-    assertThat(headlinesShownFor(ticker, "cold", 3000)).containsOnly(30L);
-  }
-
   @Test
   @ExpectedToFail("M2101")
   void statesForWhichThereWasNoRoomAreServedInAPartition() {

@@ -46,15 +46,26 @@ final class WaitsTest {
 
   @Test
   void forTheCopyToLoadAndThenForItsSequencer() {
+    sendAndPause(TickerRef.Requests.publish(COLD, 8));
+
+    assertThat(answers).hasExactlyElementsOfTypes(Answer.Tentative.class);
+  }
+
+  @Test
+  void aFirstReadThatWaitsSoIsToldWhyItIsRefused() {
+    sendAndPause(TickerRef.Requests.headline(COLD));
+
+    assertThat(answers).singleElement().asString().contains("Refused", "from its sequencer");
+  }
+
+  private void sendAndPause(Request request) {
     long calls = ticker.cluster.count(HostStats.Event.CALL);
-    send(TickerRef.Requests.headline(COLD));
+    send(request);
     assertThat(world.runUntil(() -> ticker.cluster.count(HostStats.Event.CALL) > calls, 100))
         .isTrue();
     // The call has its deadline, and the store's answer is on its way.
     ticker.near.nodes().getFirst().process().pause(600);
     world.runForMs(2600);
-
-    assertThat(answers).hasExactlyElementsOfTypes(Answer.Confirmed.class);
   }
 
   @Test
