@@ -5,12 +5,12 @@ import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
 import dev.tern.core.Limits;
+import dev.tern.core.budget.BudgetShare;
+import dev.tern.core.budget.ByteBudget;
 import dev.tern.core.cluster.Cluster;
 import dev.tern.core.directory.Location;
 import dev.tern.core.link.ConfirmedKey;
 import dev.tern.core.shard.BloomFilter;
-import dev.tern.core.shard.BudgetShare;
-import dev.tern.core.shard.ByteBudget;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.ShardFlags;
 import dev.tern.core.shard.StoreKeys;
@@ -68,7 +68,7 @@ public final class ConfirmedKeys {
   /** For a shard that has just been opened. */
   public ConfirmedKeys(Shard shard) {
     this.shard = shard;
-    this.memory = new BudgetShare(shard.host().keyFilters());
+    this.memory = new BudgetShare(shard.host().budgets().keyFilters());
     this.loaded = !shard.flags().has(ShardFlags.Flag.CONFIRMED_KEYS);
     if (!loaded) {
       load(StoreKeys.confirmedKeys(0));
@@ -162,7 +162,7 @@ public final class ConfirmedKeys {
 
   /** A shard that is within its share keeps its keys, however many a busy one has. */
   private void makeRoom() {
-    ByteBudget budget = shard.host().keyFilters();
+    ByteBudget budget = shard.host().budgets().keyFilters();
     long mostBytes = budget.limitBytes() / BUDGET_PARTS;
     while (pages.size() > 1
         && budget.usedBytes() > mostBytes

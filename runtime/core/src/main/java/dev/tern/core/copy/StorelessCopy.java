@@ -142,8 +142,10 @@ public final class StorelessCopy {
       // It answers an earlier stand-in, and may lack what the region has shown since.
       return;
     }
-    if (!next.keys().isEmpty() && shard.batchFull()) { return; }
-boolean restored = glimpse != null && next.sequencer().era() != glimpse.sequencer().era();
+    if (!next.keys().isEmpty() && shard.batchFull()) {
+      return;
+    }
+    boolean restored = glimpse != null && next.sequencer().era() != glimpse.sequencer().era();
     if (stuck || restored || (glimpse != null && next.version() < glimpse.version())) {
       return;
     }
@@ -241,7 +243,7 @@ boolean restored = glimpse != null && next.sequencer().era() != glimpse.sequence
     }
 
     boolean mayShow = !floor.awaitsNeighbour() || aCallIsShortOfTime();
- if (view != null && shard.lease().uncontested() && mayShow) {
+    if (view != null && shard.lease().uncontested() && mayShow) {
       List<CallAttempt> due = List.copyOf(waiting);
       waiting.clear();
       for (CallAttempt attempt : due) {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
-import dev.tern.core.port.Protocol;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.world.SimLinks;
 import java.util.ArrayList;
