@@ -53,6 +53,8 @@ public final class Copy extends Activation {
   private final CopyCallHandler teller;
   private final PushReceiver pushes;
   private final HeldCalls anteroom;
+  private final ConfirmedKeys confirmedKeys;
+  private final EmptyViewGuard emptyView;
   private final ViewSnapshots snapshots;
   private final CopyHeaderParts headerParts;
 
@@ -74,11 +76,14 @@ public final class Copy extends Activation {
       CopyPages pages,
       RecentClients clients,
       UnheardVerdicts unheard,
+      ConfirmedKeys confirmedKeys,
       BiConsumer<CallAttempt, Boolean> tasks) {
     super(among, type, id);
     this.tasks = tasks;
+    this.confirmedKeys = confirmedKeys;
     age = new PrefixAge(type, dropMark);
     use = new CopyUse(shard);
+    emptyView = new EmptyViewGuard(shard, id);
     prefix = new ConfirmedPrefix(type, id, host);
     ConfirmedPrefix shown = new ConfirmedPrefix(type, id, host);
     subscription = new Subscription(shard, id);
@@ -202,6 +207,15 @@ public final class Copy extends Activation {
     }
   }
 
+  /** Takes a region's word that it has no update of the actor. */
+  public void isUnusedIn(int region) {
+    emptyView.isUnusedIn(region);
+  }
+
+  EmptyViewGuard emptyView() {
+    return emptyView;
+  }
+
   private void found(Location sequencer) {
     subscription.waitAfresh();
     learn(sequencer);
@@ -219,6 +233,9 @@ public final class Copy extends Activation {
     pushed.riseToFloor();
     subscription.begin(prefix.version());
     subscription.renewIfInDoubt(prefix.version());
+    if (attempt.isQuery() && prefix.version() == 0 && !subscription.current()) {
+      emptyView.askSoon(this, subscription);
+    }
     pushes.settle();
     anteroom.enter(attempt);
   }
@@ -332,6 +349,7 @@ public final class Copy extends Activation {
    * all of it. Nothing of it is shown or told until that batch is confirmed.
    */
   public boolean takeAtOnce(Push push) {
+    confirmedKeys.add(id, push.sequencer(), push.keys());
     return !use.tooOldToFollow()
         && image().header().length <= LARGE_BYTES
         && pushes.takeAtOnce(push);
@@ -350,6 +368,10 @@ public final class Copy extends Activation {
     return copies.anyDormantCutOff()
         || copies.active().stream()
             .anyMatch(it -> !it.journal.isEmpty() && !it.subscription.reachable());
+  }
+
+  ConfirmedKeys confirmedKeys() {
+    return confirmedKeys;
   }
 
   ViewSnapshots snapshots() {
@@ -377,7 +399,7 @@ public final class Copy extends Activation {
 
   @Override
   protected void readBeside(StoredState stored, Runnable then) {
-    headerParts.loadPages(CopyHeader.read(stored.header()), then);
+    headerParts.loadPages(CopyHeader.read(stored.header()), () -> confirmedKeys.whenLoaded(then));
   }
 
   @Override

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -53,6 +54,7 @@ final class Rebase {
   private final Journal journal;
   private final TentativeState draft;
   private final LongPredicate givenUp;
+  private final Predicate<RecordedUpdate> inPrefix;
 
   /** Spilled batches, which are kept only until they have been applied. */
   private final ArrayDeque<UpdateBatch> readBack = new ArrayDeque<>(0);
@@ -73,9 +75,16 @@ final class Rebase {
 
   /**
    * The draft has the updates up to {@code position}. {@code givenUp} tells the positions of
-   * updates that count as failing, and are not run.
+   * updates that count as failing, and are not run. Nor is a repeat that is {@code inPrefix}.
    */
-  Rebase(Loop loop, Journal journal, TentativeState draft, long position, LongPredicate givenUp) {
+  Rebase(
+      Loop loop,
+      Journal journal,
+      TentativeState draft,
+      long position,
+      LongPredicate givenUp,
+      Predicate<RecordedUpdate> inPrefix) {
+    this.inPrefix = inPrefix;
     this.loop = loop;
     this.journal = journal;
     this.draft = draft;
@@ -254,7 +263,7 @@ final class Rebase {
     UpdateBatch source = Objects.requireNonNull(batch);
     int index = (int) (++position - source.first());
     RecordedUpdate update = Objects.requireNonNull(updates).next();
-    if (!givenUp.test(position)) {
+    if (!givenUp.test(position) && !inPrefix.test(update)) {
       objection =
           switch (draft.apply(update, source, index)) {
             case Answer.Refused it -> it;

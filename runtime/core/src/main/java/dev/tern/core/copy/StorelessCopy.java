@@ -142,6 +142,9 @@ public final class StorelessCopy {
       // It answers an earlier stand-in, and may lack what the region has shown since.
       return;
     }
+    if (!next.keys().isEmpty() && shard.batchFull()) {
+      return;
+    }
     boolean restored = glimpse != null && next.sequencer().era() != glimpse.sequencer().era();
     if (stuck || restored || (glimpse != null && next.version() < glimpse.version())) {
       return;
@@ -173,7 +176,13 @@ public final class StorelessCopy {
   private boolean rebase(Glimpse next, byte[] state) {
     byte[] before = prefix.state();
     prefix.restore(next.version(), state);
-    StorelessView rebased = StorelessView.of(loop, prefix.instantiate(), accepted.values());
+    copy.confirmedKeys().add(copy.id(), next.sequencer(), next.keys());
+    StorelessView rebased =
+        StorelessView.of(
+            loop,
+            prefix.instantiate(),
+            copy.confirmedKeys().repeatsIn(copy.id(), next.sequencer(), next.version()),
+            accepted.values());
     if (rebased == null) {
       prefix.restore(glimpse == null ? 0 : glimpse.version(), before);
       stuck = true;
@@ -230,8 +239,9 @@ public final class StorelessCopy {
 
   void serveWaiting() {
     if (view == null && !stuck && awaitedLongEnough() && neverShown()) {
-      view = StorelessView.of(loop, prefix.instantiate(), List.of());
+      view = StorelessView.of(loop, prefix.instantiate(), _ -> false, List.of());
     }
+
     boolean mayShow = !floor.awaitsNeighbour() || aCallIsShortOfTime();
     if (view != null && shard.lease().uncontested() && mayShow) {
       List<CallAttempt> due = List.copyOf(waiting);
@@ -292,6 +302,9 @@ public final class StorelessCopy {
     }
     CallMessage.Call call = attempt.call();
     boolean tentative = call.view() == View.TENTATIVE && !accepted.isEmpty();
+    if (!tentative && glimpse == null && !copy.emptyView().allows(0, true)) {
+      return EmptyViewGuard.NOT_HEARD;
+    }
     LiveState source = tentative ? view().state() : prefix.live();
     Answer answer = source.unreadable();
     if (answer == null) {
@@ -359,6 +372,7 @@ public final class StorelessCopy {
     }
     return call.id().named()
         ? !shard.host().unjournaledKeys().include(call)
+            && (!call.id().chosen() || copy.confirmedKeys().loaded())
             && shard.outcomes().surelyAbsent(receipts.key(call.id()), Receipts.unheardOf(call))
         : position != null && !call.repeated() && !numbered.mayKnow(call.id().client());
   }

@@ -5,6 +5,7 @@ import dev.tern.core.port.Loop;
 import dev.tern.core.state.LiveState;
 import dev.tern.core.state.RecordedUpdate;
 import java.util.Collection;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,17 +17,22 @@ final class StorelessView {
 
   private final Loop loop;
   private final LiveState state;
+  private final Predicate<RecordedUpdate> inPrefix;
   private long spentNanos;
 
-  private StorelessView(Loop loop, LiveState prefix) {
+  private StorelessView(Loop loop, LiveState prefix, Predicate<RecordedUpdate> inPrefix) {
+    this.inPrefix = inPrefix;
     this.loop = loop;
     this.state = prefix;
   }
 
   /** Null if the updates cannot be applied to this prefix, or not soon enough. */
   static @Nullable StorelessView of(
-      Loop loop, LiveState prefix, Collection<StorelessCopy.Accepted> accepted) {
-    StorelessView view = new StorelessView(loop, prefix);
+      Loop loop,
+      LiveState prefix,
+      Predicate<RecordedUpdate> inPrefix,
+      Collection<StorelessCopy.Accepted> accepted) {
+    StorelessView view = new StorelessView(loop, prefix, inPrefix);
     if (prefix.unreadable() != null) {
       return null;
     }
@@ -53,6 +59,9 @@ final class StorelessView {
   }
 
   Answer apply(RecordedUpdate update) {
+    if (inPrefix.test(update)) {
+      return ConfirmedKeys.NOT_RUN_AGAIN;
+    }
     long startNanos = loop.nanos();
     Answer outcome = state.apply(update);
     long nanos = loop.nanos() - startNanos;

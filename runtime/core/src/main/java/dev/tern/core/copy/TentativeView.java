@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -215,6 +216,9 @@ final class TentativeView implements RebaseRunner.Listener {
   Answer apply(RecordedUpdate update) {
     TentativeState draft = Objects.requireNonNull(view);
     snapshot = null;
+    if (update.id().named() && repeatsIn(draft).test(update)) {
+      return ConfirmedKeys.NOT_RUN_AGAIN;
+    }
     UpdateBatch.Builder batch = journal.joining();
     long startNanos = callsAreTimed ? 0 : loop.nanos();
     Answer answer = draft.apply(update, batch, batch.count());
@@ -369,9 +373,15 @@ final class TentativeView implements RebaseRunner.Listener {
     long position = snapshot == null ? journal.contained() : snapshot.position();
     TentativeState draft =
         snapshot == null ? new TentativeState(prefix.get(), position) : snapshot.state().get();
-    Rebase next = new Rebase(loop, journal, draft, position, givenUp());
+    Rebase next = new Rebase(loop, journal, draft, position, givenUp(), repeatsIn(draft));
     running = new RebaseRunner(shard, activation, journal, next, !checkpointStopped, this);
     return running;
+  }
+
+  private Predicate<RecordedUpdate> repeatsIn(TentativeState draft) {
+    return activation
+        .confirmedKeys()
+        .repeatsIn(activation.id(), subscription.sequencer(), draft.baseVersion());
   }
 
   /** Any thread may use the result. */

@@ -11,6 +11,7 @@ import dev.tern.core.call.CallMessage;
 import dev.tern.core.call.UpdateReceipt;
 import dev.tern.core.caller.Caller;
 import dev.tern.core.cluster.Cluster;
+import dev.tern.core.copy.ConfirmedKeys;
 import dev.tern.core.copy.Copy;
 import dev.tern.core.copy.CopyPages;
 import dev.tern.core.copy.IdleCopyPush;
@@ -67,6 +68,7 @@ final class OpenShard {
   private final Activations<Copy> copies;
   private final VerdictArchiveSweep archives;
   private final CopyPages pages;
+  private final ConfirmedKeys confirmedKeys;
   private final InheritedReceiptTransfer estate;
   private final KeyHorizon horizon;
   private final Counterparts counterparts;
@@ -93,6 +95,7 @@ final class OpenShard {
     this.homes = ownership.homes();
     this.archives = new VerdictArchiveSweep(shard, this::tidyCopy);
     this.pages = new CopyPages(shard, archives);
+    this.confirmedKeys = new ConfirmedKeys(shard);
     RecentClients clients = new RecentClients(shard);
     UnheardVerdicts unheard = new UnheardVerdicts(shard);
     this.copies =
@@ -109,6 +112,7 @@ final class OpenShard {
                     pages,
                     clients,
                     unheard,
+                    confirmedKeys,
                     tasks::callAtCopy));
     shard.onOffer(new HomeShortcut(shard, catalog, ownership, copies)::take);
     shard.meta().storedCopies().start();
@@ -387,6 +391,11 @@ final class OpenShard {
           copy.take(glimpse);
         }
       }
+      case ShardMessage.Unused unused -> {
+        if (copies.active(unused.actor()) instanceof Copy copy) {
+          copy.isUnusedIn(from);
+        }
+      }
       default -> passToActor(from, message);
     }
   }
@@ -404,8 +413,8 @@ final class OpenShard {
     if (message instanceof ShardMessage.ToCopy news) {
       if (copies.staysDormant(news.actor(), from)) {
         shard.missedPushes().dropPush();
-      } else if (!shard.batchFull() && !savesAtRest(news)) {
-        visitCopy(news.actor(), copy -> copy.receive(news));
+      } else if (!shard.batchFull()) {
+        passToCopy(news);
       }
       return;
     }
@@ -413,6 +422,15 @@ final class OpenShard {
       visitCopy(moved.actor(), copy -> copy.learn(moved.location()));
     }
     ownership.receive(from, message);
+  }
+
+  private void passToCopy(ShardMessage.ToCopy news) {
+    if (news instanceof ShardMessage.Push push) {
+      confirmedKeys.add(push.actor(), push.sequencer(), push.keys());
+    }
+    if (!savesAtRest(news)) {
+      visitCopy(news.actor(), copy -> copy.receive(news));
+    }
   }
 
   private boolean savesAtRest(ShardMessage.ToCopy news) {
@@ -485,6 +503,7 @@ final class OpenShard {
     ownership.homes().discard();
     copies.discard();
     pages.discard();
+    confirmedKeys.discard();
     tasks.discard();
     shard.meta().storedCopies().discard();
     if (topics != null) {

@@ -137,6 +137,7 @@ public record ShardEnvelope(int from, int to, int shard, CommitStamp postmark, S
         out.writeList(it.steps(), ShardEnvelope::writeStep).writeVarLong(it.position());
         out.writeList(it.verdicts(), ShardEnvelope::writePage);
         out.writeBoolean(it.heavy()).writeVarLong(it.storeLagMs());
+        out.writeList(it.keys(), ConfirmedKey::write);
       }
       case ShardMessage.Glance it ->
           begin(50, it, out)
@@ -151,7 +152,9 @@ public record ShardEnvelope(int from, int to, int shard, CommitStamp postmark, S
           out.writeBytes(it.state());
         }
         out.writeVarLong(it.epoch()).writeLong(it.askedMs());
+        out.writeList(it.keys(), ConfirmedKey::write);
       }
+      case ShardMessage.Unused it -> begin(52, it, out);
       case Received it -> {
         begin(70, it, out).writeVarLong(it.position()).writeVarLong(it.creditBytes());
         out.writeBoolean(it.dropped()).writeVarLong(it.storeLagMs());
@@ -228,7 +231,8 @@ public record ShardEnvelope(int from, int to, int shard, CommitStamp postmark, S
               in.readVarLong(),
               in.readList(Input::readBytes),
               in.readBoolean(),
-              in.readVarLong());
+              in.readVarLong(),
+              in.readList(ConfirmedKey::read));
       case 13 -> new Unborn(ActorId.read(in));
       case 35 -> new ShardMessage.Locate(ActorId.read(in));
       case 14 -> new Ahead(ActorId.read(in), in.readList(Input::readBytes));
@@ -261,7 +265,9 @@ public record ShardEnvelope(int from, int to, int shard, CommitStamp postmark, S
               in.readVarLong(),
               in.readBoolean() ? in.readBytes() : null,
               in.readVarLong(),
-              in.readLong());
+              in.readLong(),
+              in.readList(ConfirmedKey::read));
+      case 52 -> new ShardMessage.Unused(ActorId.read(in));
       case 70 ->
           new Received(
               ActorId.read(in),

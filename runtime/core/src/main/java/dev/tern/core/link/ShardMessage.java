@@ -21,6 +21,7 @@ public sealed interface ShardMessage {
     return this instanceof Glance
         || this instanceof Locate
         || this instanceof Received
+        || this instanceof Unused
         || this instanceof Results;
   }
 
@@ -165,7 +166,8 @@ public sealed interface ShardMessage {
       implements ToSequencer {}
 
   /**
-   * Asks whichever region has the sequencer for its confirmed state. Any other ignores it.
+   * Asks whichever region has the sequencer for its confirmed state. One that has no update of the
+   * actor says that it is {@link Unused}.
    *
    * @param subscription under which the asker's region follows from then on, unless it already does
    * @param version that the asker has, or {@link Step#NO_BASE}
@@ -182,6 +184,7 @@ public sealed interface ShardMessage {
    * @param state null if the asker has it
    * @param epoch the glance's
    * @param askedMs the glance's {@code sentMs}
+   * @param keys as in a {@link Push}
    */
   record Glimpse(
       ActorId actor,
@@ -190,8 +193,12 @@ public sealed interface ShardMessage {
       long position,
       byte @Nullable [] state,
       long epoch,
-      long askedMs)
+      long askedMs,
+      List<ConfirmedKey> keys)
       implements AboutActor {}
+
+  /** Answers a {@link Glance}: no update of the actor has been confirmed in this region. */
+  record Unused(ActorId actor) implements AboutActor {}
 
   /** Follows a large {@link Push}. The receiving shard answers at once, and without its copy. */
   record LinkProbe(ActorId actor, long ticket) implements AboutActor {}
@@ -245,6 +252,7 @@ public sealed interface ShardMessage {
    * @param position of the last of the receiving region's updates that {@code version} reflects
    * @param heavy whether the news is so much that the copy may take its time to save it
    * @param storeLagMs how long the sequencer's commits take at present
+   * @param keys those in {@code version} that the region may not know of
    */
   record Push(
       ActorId actor,
@@ -256,7 +264,8 @@ public sealed interface ShardMessage {
       long position,
       List<byte[]> verdicts,
       boolean heavy,
-      long storeLagMs)
+      long storeLagMs,
+      List<ConfirmedKey> keys)
       implements ToCopy {
     /** The longest that a copy puts off saving a heavy push. */
     public static final int HEAVY_SAVED_WITHIN_MS = 600;

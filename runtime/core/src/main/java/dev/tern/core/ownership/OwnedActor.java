@@ -18,6 +18,7 @@ import dev.tern.core.effects.ActorEffects;
 import dev.tern.core.effects.DeliveryProgress;
 import dev.tern.core.effects.LetterBatch;
 import dev.tern.core.sequencer.Sequencer;
+import dev.tern.core.sequencer.UpdateBatch;
 import dev.tern.core.shard.CallAttempt;
 import dev.tern.core.shard.HostStats;
 import dev.tern.core.shard.ReplayingRunner;
@@ -83,6 +84,9 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
 
   /** Whether the queued calls wait for {@link SlowCalls}. */
   private boolean delayed;
+
+  /** Whether they wait for overdue reminders, of which there were too many for one turn. */
+  private boolean awaitsReminders;
 
   /** What the calls of the last run of several took, without the encoding that they shared. */
   private long nanosACall;
@@ -277,7 +281,9 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
     if (sequencer != null) {
       sequencer.retire();
     }
-    runQueued();
+    if (!hasOverdueReminders()) {
+      runQueued();
+    }
     refuseQueued();
     // An accepted loss may have taken its first letters, whose numbers it must skip all the same.
     if (affairs != null || shard.acceptedLosses() > 0) {
@@ -354,8 +360,9 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
 
   @Override
   public void published() {
+    awaitsReminders = false;
     runQueued();
-    if (affairs != null) {
+    if (affairs != null && !awaitsReminders) {
       affairs.attend();
     }
     if (repairs != null) {
@@ -385,6 +392,16 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
   @Override
   public byte[] outcomeKey(CallId call) {
     return StoreKeys.outcome(id, home.location().era(), call);
+  }
+
+  @Override
+  public void noteKeys() {
+    memoriesUntilS = Math.max(memoriesUntilS, shard.clockS() + Term.USUAL.lengthS());
+  }
+
+  @Override
+  public boolean hasHadKeys() {
+    return memoriesUntilS != 0;
   }
 
   @Override
@@ -435,7 +452,11 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
       return;
     }
     SlowCalls slow = shard.host().slowCalls();
-    if (attempt.isQuery() && queued.isEmpty() && sequencer == null && !slow.delays(attempt)) {
+    if (attempt.isQuery()
+        && queued.isEmpty()
+        && sequencer == null
+        && !slow.delays(attempt)
+        && !hasOverdueReminders()) {
       long beganNanos = shard.host().loop().nanos();
       if (live().unreadable() instanceof Answer refusal) {
         decodingStopped();
@@ -567,8 +588,25 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
     return attempts;
   }
 
+  private boolean hasOverdueReminders() {
+    return affairs != null && affairs.hasOverdueReminders();
+  }
+
+  @Override
+  public boolean awaitsReminder(UpdateBatch batch) {
+    return affairs != null && affairs.holdsUp(batch);
+  }
+
   private void runTimed() {
-    List<CallAttempt> attempts = queued.isEmpty() || isHeld() ? List.of() : takeQueued();
+    if (queued.isEmpty() || isHeld() || awaitsReminders) {
+      return;
+    }
+    if (affairs != null && !affairs.runOverdueReminders()) {
+      awaitsReminders = true;
+      shard.afterCommit(home.pinned(this::requestAttention));
+      return;
+    }
+    List<CallAttempt> attempts = takeQueued();
     if (!attempts.isEmpty()) {
       long beganNanos = shard.host().loop().nanos();
       ReplayingRunner passes = new ReplayingRunner(shard, id, LONGEST_PASS_NANOS);

@@ -153,6 +153,7 @@ public final class Ownership {
           ShardMessage.Relayed _,
           ShardMessage.ToCopy _,
           ShardMessage.Glimpse _,
+          ShardMessage.Unused _,
           ShardMessage.AwaitJournals _,
           ShardMessage.JournalsResolved _,
           ShardMessage.FetchEstate _,

@@ -50,6 +50,9 @@ final class BatchOrderer {
 
     /** Says that there is something new to save. */
     void request();
+
+    /** Says that ordering waits for the save that has been asked for. */
+    void hurry();
   }
 
   private final Shard shard;
@@ -217,7 +220,7 @@ final class BatchOrderer {
   void saved(boolean anyUpdates) {
     saving = false;
     if (anyUpdates) {
-      sharedKeys.save();
+      sharedKeys.save(feed.keys());
       feed.followers().forEach(suspects::saved);
     }
     scheduleSlice();
@@ -287,6 +290,10 @@ final class BatchOrderer {
   }
 
   private boolean ready(CopyProgress follower, UpdateBatch next) {
+    if (seat.awaitsReminder(next)) {
+      saver.hurry();
+      return false;
+    }
     return next.first() < follower.awaitsBuildAt
         && verdicts.hasRoomFor(follower)
         && !condemned.holdUp(next)
@@ -437,7 +444,7 @@ final class BatchOrderer {
   private void keep(BatchExecution done, UpdateBatch batch) {
     Check.that(!retired, "a sequencer gave verdicts after its actor was handed over");
     sharedKeys.ordered(done.batch);
-    sharedKeys.adopt(done.keys);
+    sharedKeys.adopt(done.keys, done.from.region);
     verdicts.add(done.from, done.page(), done.runs());
     ordered.add(new FairBatchScheduler.Turn(done.from, batch));
     orderedUpdates += batch.count();

@@ -39,6 +39,11 @@ public final class Sequencer {
     /** The key of an outcome that moves with the state. */
     byte[] outcomeKey(CallId call);
 
+    /** Has the next header say that a chosen key has been confirmed. */
+    void noteKeys();
+
+    boolean hasHadKeys();
+
     /** Adds the running state to the open batch, under a header that includes this sequencer's. */
     void saveLive(byte[] state, byte @Nullable [] change);
 
@@ -47,6 +52,9 @@ public final class Sequencer {
 
     /** The saved state's undelivered letters. Failures from before a region's return are void. */
     DeliveryProgress departures(long returnedAtMs);
+
+    /** Whether a reminder must run before the batch does. It then asks for a publication. */
+    boolean awaitsReminder(UpdateBatch batch);
 
     /** Says that the running state and the saved one are, for this turn, the same. */
     void published();
@@ -83,7 +91,7 @@ public final class Sequencer {
     this.activation = activation;
     this.seat = seat;
     this.pace = new SavePacer(activation, this::beginSave);
-    this.feed = new CopyReplicator(shard, id, seat, pace);
+    this.feed = new CopyReplicator(shard, activation, seat, pace);
     this.room = new InboxBudget(shard, id);
     this.verdicts =
         new UnsavedVerdicts(shard, activation, feed.followers(), this::verdictsAdvanced);
@@ -97,6 +105,13 @@ public final class Sequencer {
           @Override
           public void request() {
             requestSave();
+          }
+
+          @Override
+          public void hurry() {
+            if (publicationWanted) {
+              pace.hurry();
+            }
           }
         };
     this.orderer = new BatchOrderer(shard, activation, seat, feed, verdicts, room, saver);

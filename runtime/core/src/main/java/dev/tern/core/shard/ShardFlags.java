@@ -12,6 +12,8 @@ public final class ShardFlags {
     /** It holds the region's bans. */
     QUARANTINE('q'),
 
+    /** It holds pages of the keys that other regions have had confirmed. */
+    CONFIRMED_KEYS('k'),
     /** It holds pieces of a {@link StagedValue}. */
     STAGING('s'),
 

@@ -78,7 +78,7 @@ public final class UnjournaledKeys {
   /** Whether a call has a key of its caller's choice, which any other caller may repeat. */
   public static boolean concern(CallMessage.Call call) {
     CallId id = call.id();
-    return NumberedKey.spells(id) || (id.named() && !id.drawn() && !id.awaited());
+    return NumberedKey.spells(id) || id.chosen();
   }
 
   /**
@@ -87,11 +87,6 @@ public final class UnjournaledKeys {
    */
   public static boolean onlyTheStoreCanPlace(CallMessage.Call update) {
     return update.position() == null && concern(update);
-  }
-
-  /** Whether another region seems to be in reach, to keep the notes of this shard. */
-  public boolean canBeNotedAbroad(int shard) {
-    return !ownersAbroad(shard).isEmpty();
   }
 
   /**

@@ -50,6 +50,7 @@ final class StandingQuery {
     WatchCursor seen = WatchCursor.START;
     @Nullable Consumer<Change> waiting;
     long heardAtMs;
+    long askedMs;
 
     /** Null if it is another region's topic. */
     @Nullable Audience audience;
@@ -136,6 +137,7 @@ final class StandingQuery {
     waiting += watcher.waiting == null ? 1 : 0;
     watcher.waiting = tell;
     watcher.seen = await.seen();
+    watcher.askedMs = await.askedMs();
     nameBytes = Math.max(nameBytes, await.audience().first().length());
     watcher.audience = ofClient ? await.audience() : null;
     watcher.heardAtMs = loop.millis();
@@ -319,7 +321,7 @@ final class StandingQuery {
       tell.accept(
           undone
               ? Change.ending(watch, WatchCursor.UNDONE)
-              : new Change(watch, value.answer(), mark));
+              : new Change(watch, value.answer(), mark, watcher.askedMs));
     }
   }
 

@@ -40,7 +40,8 @@ final class ConfirmedPrefixTest {
             0,
             List.of(),
             false,
-            0));
+            0,
+            List.of()));
 
     byte[] change = Objects.requireNonNull(prefix.takeChange(saved));
     assertThat(Delta.apply(saved, new Input(change))).isEqualTo(pushed);

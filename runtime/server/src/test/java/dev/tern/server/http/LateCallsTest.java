@@ -11,6 +11,8 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The caller is patient here, so only the gateway can end a call in time. */
@@ -46,7 +48,22 @@ class LateCallsTest {
       ask(socket, HELLO);
 
       String call = "{'id':1,'op':'call','actor':'SingleLog','key':'silent','method':'entries'}";
-      assertThat(ask(socket, call)).contains("this node is").contains("behind");
+      assertThat(ask(socket, call)).contains("this node is", "behind", "refused");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"entries, '[]', refused", "append, '[\"a\"]', in_doubt"})
+  void onlyAnUpdateThatIsGivenUpIsInDoubt(String method, String body, String status)
+      throws IOException {
+    String call =
+        "POST /v1/actors/SingleLog/silent/%s HTTP/1.1\r\nHost: a\r\nContent-Length: %d\r\n\r\n%s"
+            .formatted(method, body.length(), body);
+    try (Socket http = connect(call)) {
+      String answer = readTo(http, "}\n");
+
+      // On a busy machine it may be refused before it is made.
+      assertThat(answer).contains(answer.contains("too far behind") ? "refused" : status);
     }
   }
 

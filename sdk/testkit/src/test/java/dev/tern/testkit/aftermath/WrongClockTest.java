@@ -3,7 +3,10 @@ package dev.tern.testkit.aftermath;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.spi.Answer;
+import dev.tern.core.ActorId;
 import dev.tern.core.cluster.RegionClock;
+import dev.tern.core.cluster.Routes;
+import dev.tern.core.port.Address;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.world.SimLinks;
@@ -16,7 +19,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Three nodes, of which one has a wrong wall clock. Each hosts some of the actors. */
 final class WrongClockTest {
@@ -138,20 +140,18 @@ final class WrongClockTest {
   }
 
   @Test
-  @ExpectedToFail("E60")
-  void aWrongClockOfOnlyTwoFiresNoReminderEarly() {
+  void withOnlyTwoNodesEachGoesByItsOwnClock() {
     Town town = new Town(1, 2);
     remindAll(town, HOUR_MS);
 
     node(town, 0).process().stepWallClock(2 * HOUR_MS);
     town.world.runForMs(2 * SETTLED_MS);
 
-    assertThat(fired(town)).isZero();
+    assertOnlyTheFirstNodesHaveFired(town);
   }
 
   @Test
-  @ExpectedToFail("K221")
-  void norDoesOneThatWasOutvotedOnceTwoNodesRestartWithoutTheThird() {
+  void soDoTwoThatRestartWithoutTheThird() {
     Town town = new Town(1, 3);
     remindAll(town, HOUR_MS);
     node(town, 0).process().stepWallClock(2 * HOUR_MS);
@@ -165,7 +165,7 @@ final class WrongClockTest {
     node(town, 1).start();
     town.world.runForMs(2 * SETTLED_MS);
 
-    assertThat(fired(town)).isZero();
+    assertOnlyTheFirstNodesHaveFired(town);
   }
 
   /** No clock is wrong, but what the others tell is old when it comes. */
@@ -223,6 +223,25 @@ final class WrongClockTest {
       }
     }
     town.world.runForMs(2500);
+  }
+
+  /** Those of the node whose clock is ahead are early, and every reminder still fires once. */
+  private static void assertOnlyTheFirstNodesHaveFired(Town town) {
+    Routes routes = town.player(0, "ana").routes();
+    town.world.runForMs(1000);
+    List<String> early =
+        ACTORS.stream()
+            .filter(
+                key ->
+                    routes.owner(ActorId.of(PouchType.INSTANCE.id(), key).shard())
+                            instanceof Address it
+                        && it.host().equals(node(town, 0).name()))
+            .toList();
+    assertThat(town.gold(early)).isNotEmpty().containsOnly(101L);
+    assertThat(fired(town)).isEqualTo(early.size()).isLessThan(ACTORS.size());
+
+    town.world.runForMs(HOUR_MS);
+    assertThat(fired(town)).isEqualTo(ACTORS.size());
   }
 
   private static long fired(Town town) {

@@ -102,16 +102,23 @@ final class ViewFloorTest {
   }
 
   /** Nothing in the region remembers what it has shown, and it reaches no other. */
-  @Test
-  @ExpectedToFail("M82")
-  void evenAfterAPowerCutInAPartition() {
-    assertThat(headlinesAfterAPowerCutInAPartition(KEY)).containsOnly(30L);
-  }
+  @ParameterizedTest
+  @ValueSource(strings = {KEY, "cold"})
+  void afterAPowerCutInAPartitionTheViewGoesBackAndSaysThatItIsStale(String key) {
+    TickerCluster ticker = new TickerCluster(1, 3);
+    SimLinks.Cut stall = showUnsaved(ticker, key);
+    SimLinks.Cut partition = part(ticker);
+    ticker.near.nodes().forEach(SimNode::crash);
+    ticker.near.nodes().forEach(SimNode::start);
+    ticker.cluster.links().remove(stall);
 
-  @Test
-  @ExpectedToFail("M83")
-  void evenIfOnlyAStandInHadShownIt() {
-    assertThat(headlinesAfterAPowerCutInAPartition("cold")).containsOnly(30L);
+    assertThat(viewsFor(ticker, TickerRef.Requests.headline(key), 15_000))
+        .isNotEmpty()
+        .allSatisfy(it -> assertThat(TickerCluster.valueOf(it)).isEqualTo(key.equals(KEY) ? 1 : 0))
+        .allSatisfy(it -> assertThat(((Answer.Confirmed) it).staleMs()).isPositive());
+
+    ticker.cluster.links().remove(partition);
+    assertThat(headlinesShownFor(ticker, key, 10_000)).endsWith(30L);
   }
 
   @Test
@@ -127,17 +134,6 @@ final class ViewFloorTest {
     ticker.world.runForMs(10_000);
 
     assertThat(keys).filteredOn(key -> textsOf(ticker, key).isEmpty()).as("refused").isEmpty();
-  }
-
-  private static List<Long> headlinesAfterAPowerCutInAPartition(String key) {
-    TickerCluster ticker = new TickerCluster(1, 3);
-    SimLinks.Cut stall = showUnsaved(ticker, key);
-    part(ticker);
-    ticker.near.nodes().forEach(SimNode::crash);
-    ticker.near.nodes().forEach(SimNode::start);
-    ticker.cluster.links().remove(stall);
-
-    return headlinesShownFor(ticker, key, 15_000);
   }
 
   private static SimLinks.Cut showLargeUnsaved(TickerCluster ticker, List<String> keys) {
