@@ -11,6 +11,7 @@ import dev.tern.core.access.VerifiedToken;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.call.ClientUpkeep;
 import dev.tern.core.call.Role;
+import dev.tern.core.port.CutNumber;
 import dev.tern.core.port.Protocol;
 import io.netty.channel.Channel;
 import org.jspecify.annotations.Nullable;
@@ -50,7 +51,8 @@ final class ClientPeer extends PackingPeer implements Connection.Owner {
       String region,
       ClientAuthenticator doorman,
       VerifiedToken pass) {
-    super(endpoint, endpoint.transport().settings().isFar(region));
+    // A number of its own, so that no client can make the store pin views.
+    super(endpoint, endpoint.transport().settings().isFar(region), new CutNumber());
     this.name = "client " + channel.remoteAddress();
     this.doorman = doorman;
     this.caller = pass.identity();

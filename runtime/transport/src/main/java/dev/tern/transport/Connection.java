@@ -3,6 +3,7 @@ package dev.tern.transport;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
+import dev.tern.core.port.CutNumber;
 import dev.tern.core.port.Network;
 import dev.tern.core.port.Peer;
 import dev.tern.core.port.Protocol;
@@ -27,6 +28,9 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   interface Owner extends Peer {
     /** Called every {@link #SWEEP_MS} while the connection is open. */
     void swept(Connection connection);
+
+    /** What the frames of this connection bear and raise. */
+    CutNumber cutNumber();
 
     default int largestFrameBytes() {
       return FrameWriter.LARGEST_FRAME_BYTES;
@@ -59,7 +63,9 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     this.poller = endpoint.poller();
     this.reader =
         new FrameReader(
-            owner.largestFrameBytes(), (protocol, in) -> owner.receive(endpoint, protocol, in));
+            owner.largestFrameBytes(),
+            owner.cutNumber(),
+            (protocol, in) -> owner.receive(endpoint, protocol, in));
     this.totals = endpoint.transport().traffic().with(region);
   }
 

@@ -5,9 +5,10 @@ import dev.tern.api.spi.Malformed;
 import dev.tern.core.SecretRandom;
 import dev.tern.core.access.SubjectQuotas;
 import dev.tern.core.port.Address;
+import dev.tern.core.port.CutNumber;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Message;
-import dev.tern.core.port.Network;
+import dev.tern.core.port.NodeNetwork;
 import dev.tern.core.port.Peer;
 import dev.tern.core.port.Protocol;
 import io.netty.channel.Channel;
@@ -39,7 +40,7 @@ import org.slf4j.LoggerFactory;
  * One thread, with its timers and its connections. Any thread may set it up and hand it tasks, but
  * only its own may call {@link Peer#send} or draw from {@link #random}.
  */
-public final class Endpoint implements Loop, Network, AutoCloseable {
+public final class Endpoint implements Loop, NodeNetwork, AutoCloseable {
   private static final String RETRIAL_THREAD = "tern-retrial";
   private static final Logger LOG = LoggerFactory.getLogger(Endpoint.class);
   private static final SecureRandom SEEDS = new SecureRandom();
@@ -243,6 +244,11 @@ public final class Endpoint implements Loop, Network, AutoCloseable {
   /** When the loop last stopped dozing. Until then, loose timers were late by design. */
   public long dozedUntilNanos() {
     return loop.poller().dozedUntilNanos();
+  }
+
+  @Override
+  public CutNumber cutNumber() {
+    return transport.cutNumber;
   }
 
   @Override

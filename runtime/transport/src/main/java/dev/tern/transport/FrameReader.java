@@ -5,6 +5,7 @@ import static dev.tern.transport.FrameWriter.LENGTH_BITS;
 
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
+import dev.tern.core.port.CutNumber;
 import dev.tern.core.port.Protocol;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
@@ -20,15 +21,16 @@ final class FrameReader {
 
   private final BiConsumer<Protocol, Input> messages;
   private final int largestFrameBytes;
+  private final CutNumber cut;
   private final CRC32C checksum = new CRC32C();
   private byte[] buffer = new byte[0];
   private int size;
 
-  FrameReader(BiConsumer<Protocol, Input> messages) {
-    this(FrameWriter.LARGEST_FRAME_BYTES, messages);
-  }
-
-  FrameReader(int largestFrameBytes, BiConsumer<Protocol, Input> messages) {
+  /**
+   * @param cut is raised to each frame's number before its messages are delivered
+   */
+  FrameReader(int largestFrameBytes, CutNumber cut, BiConsumer<Protocol, Input> messages) {
+    this.cut = cut;
     this.largestFrameBytes = largestFrameBytes;
     this.messages = messages;
   }
@@ -96,6 +98,9 @@ final class FrameReader {
   }
 
   private void deliverMessages(Input frame) {
+    if (frame.remaining() > 0) {
+      cut.raiseTo(frame.readLong());
+    }
     while (frame.remaining() > 0) {
       int header = frame.readInt();
       int protocol = header >>> LENGTH_BITS;

@@ -2,6 +2,7 @@ package dev.tern.transport;
 
 import dev.tern.api.spi.Output;
 import dev.tern.core.Limits;
+import dev.tern.core.port.CutNumber;
 import dev.tern.core.port.Message;
 import java.util.zip.CRC32C;
 
@@ -9,7 +10,7 @@ import java.util.zip.CRC32C;
  * Packs messages into frames, in one buffer that is used again and again.
  *
  * <pre>
- * frame   = length:32  crc32c:32  message*    length and checksum cover the messages
+ * frame   = length:32  crc32c:32  [cut:64  message+]    length and checksum cover the rest
  * message = protocol:4 length:28  bytes
  * </pre>
  */
@@ -27,7 +28,17 @@ final class FrameWriter {
 
   private final CRC32C checksum = new CRC32C();
   private Output out = new Output();
+  private final CutNumber cut;
   private int frameStart;
+
+  /** Writes frames that bear no cut's number. */
+  FrameWriter() {
+    this(new CutNumber());
+  }
+
+  FrameWriter(CutNumber cut) {
+    this.cut = cut;
+  }
 
   /** Adds a message. If it throws or is too large, nothing of it stays. */
   void add(Message message) {
@@ -35,7 +46,7 @@ final class FrameWriter {
     boolean added = false;
     try {
       if (before == frameStart) {
-        out.writeLong(0);
+        out.writeLong(0).writeLong(0);
       }
       int start = out.size();
       message.write(out.writeInt(0));
@@ -61,6 +72,10 @@ final class FrameWriter {
   Output seal() {
     int length = out.size() - frameStart - HEADER_BYTES;
     if (length > 0) {
+      // The number never falls, so it covers all that the messages rest on.
+      long number = cut.get();
+      out.setInt(frameStart + HEADER_BYTES, (int) (number >>> Integer.SIZE));
+      out.setInt(frameStart + HEADER_BYTES + Integer.BYTES, (int) number);
       checksum.reset();
       checksum.update(out.array(), frameStart + HEADER_BYTES, length);
       out.setInt(frameStart, length);

@@ -11,7 +11,11 @@ final class LocalPeer extends PackingPeer {
   LocalPeer(Endpoint endpoint, int targetId) {
     super(endpoint, false);
     this.targetId = targetId;
-    this.incoming = new FrameReader((protocol, in) -> endpoint.deliver(this, protocol, in));
+    this.incoming =
+        new FrameReader(
+            FrameWriter.LARGEST_FRAME_BYTES,
+            cutNumber(),
+            (protocol, in) -> endpoint.deliver(this, protocol, in));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.tern.transport;
 
+import dev.tern.core.port.CutNumber;
 import dev.tern.core.port.Message;
 import dev.tern.core.port.Peer;
 
@@ -10,12 +11,19 @@ abstract sealed class PackingPeer implements Peer
   private static final int MOST_PATIENT_BYTES = 32 << 10;
 
   final Endpoint endpoint;
-  final FrameWriter frames = new FrameWriter();
+  final FrameWriter frames;
   final boolean far;
+  private final CutNumber cut;
   private boolean flushDue;
   private boolean leisurelyFlushDue;
 
   PackingPeer(Endpoint endpoint, boolean far) {
+    this(endpoint, far, endpoint.cutNumber());
+  }
+
+  PackingPeer(Endpoint endpoint, boolean far, CutNumber cut) {
+    this.cut = cut;
+    this.frames = new FrameWriter(cut);
     this.far = far;
     this.endpoint = endpoint;
   }
@@ -44,6 +52,10 @@ abstract sealed class PackingPeer implements Peer
       endpoint.sendAtLeisure(this);
     }
     return true;
+  }
+
+  public final CutNumber cutNumber() {
+    return cut;
   }
 
   final void flush() {

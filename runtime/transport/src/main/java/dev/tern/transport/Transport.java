@@ -2,6 +2,7 @@ package dev.tern.transport;
 
 import dev.tern.api.spi.Malformed;
 import dev.tern.core.port.Address;
+import dev.tern.core.port.CutNumber;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -37,6 +38,9 @@ public final class Transport implements AutoCloseable {
   final NameLookups names = new NameLookups();
   final RegionRoutes routes = new RegionRoutes();
 
+  /** A guest shares it, since what the two do is joined within the process. */
+  final CutNumber cutNumber;
+
   private final TransportSettings settings;
   private final Sockets sockets;
   private final TrafficCounters traffic = new TrafficCounters();
@@ -59,6 +63,7 @@ public final class Transport implements AutoCloseable {
     this.settings = settings;
     this.sockets = new Sockets(settings);
     this.portOwner = null;
+    this.cutNumber = new CutNumber();
   }
 
   private Transport(Transport portOwner, TransportSettings settings) {
@@ -66,6 +71,7 @@ public final class Transport implements AutoCloseable {
     this.settings = settings;
     this.sockets = portOwner.sockets;
     this.portOwner = portOwner;
+    this.cutNumber = portOwner.cutNumber;
     Address shared = portOwner.address(0);
     self = new Address(settings.region(), shared.host(), shared.port(), 0);
   }

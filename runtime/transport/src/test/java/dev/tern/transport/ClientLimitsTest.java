@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.api.spi.Output;
 import dev.tern.core.access.AccessPolicy;
 import dev.tern.core.access.VerifiedToken;
+import dev.tern.core.port.CutNumber;
 import dev.tern.core.port.Message;
 import dev.tern.core.port.Protocol;
 import dev.tern.core.schema.Catalog;
@@ -82,6 +83,20 @@ class ClientLimitsTest {
     } catch (SocketException reset) {
       socket.close();
     }
+  }
+
+  @Test
+  void onlyANodeCanRaiseTheNumberOfTheCut() throws Exception {
+    Party host = new Party(loop);
+    CutNumber claimed = new CutNumber();
+    claimed.raiseTo(9);
+    FrameWriter call = new FrameWriter(claimed);
+    call.add(new Note("from a client"));
+
+    connect().getOutputStream().write(call.seal().toBytes());
+
+    assertThat(host.next()).isEqualTo("from a client");
+    assertThat(loop.cutNumber().get()).isZero();
   }
 
   @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
+import dev.tern.core.port.CutNumber;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,9 +14,11 @@ import org.junit.jupiter.api.Test;
 
 class FrameReaderTest {
   private final List<String> heard = new ArrayList<>();
+  private final CutNumber cut = new CutNumber();
 
   private FrameReader reader() {
-    return new FrameReader((_, in) -> heard.add(in.readString()));
+    return new FrameReader(
+        FrameWriter.LARGEST_FRAME_BYTES, cut, (_, in) -> heard.add(in.readString()));
   }
 
   private static byte[] framed(String... texts) {
@@ -71,8 +74,8 @@ class FrameReaderTest {
   void impossibleLengthsAndProtocolsAreMalformed() {
     assertMalformed(new Output().writeInt(-1).writeInt(0).toBytes(), "claims");
     assertMalformed(new Output().writeInt(1 << 30).writeInt(0).toBytes(), "claims");
-    assertMalformed(withChecksum(new Output().writeInt(0xF0000000)), "no protocol");
-    assertMalformed(withChecksum(new Output().writeInt(9).writeByte(0)), "ends early");
+    assertMalformed(withChecksum(new Output().writeLong(0).writeInt(0xF0000000)), "no protocol");
+    assertMalformed(withChecksum(new Output().writeLong(0).writeInt(9).writeByte(0)), "ends early");
   }
 
   @Test
@@ -84,5 +87,24 @@ class FrameReaderTest {
       waiting.getLast().feed(Unpooled.wrappedBuffer(claim));
     }
     assertThat(heard).isEmpty();
+  }
+
+  @Test
+  void aMessageIsDeliveredUnderTheNumberThatItsSenderHadWhenItWasAdded() {
+    CutNumber sender = new CutNumber();
+    FrameWriter writer = new FrameWriter(sender);
+    writer.add(new Note("before"));
+    sender.raiseTo(7L << 40 | 1L << 31);
+    writer.add(new Note("after"));
+
+    new FrameReader(
+            FrameWriter.LARGEST_FRAME_BYTES,
+            cut,
+            (_, in) -> heard.add(in.readString() + " " + cut.get()))
+        .feed(Unpooled.wrappedBuffer(writer.seal().toBytes()));
+    reader().feed(Unpooled.wrappedBuffer(framed("from a node that has heard of none")));
+
+    assertThat(heard).contains("after " + sender.get());
+    assertThat(cut.get()).isEqualTo(sender.get());
   }
 }

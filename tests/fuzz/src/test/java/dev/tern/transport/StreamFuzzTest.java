@@ -6,6 +6,7 @@ import com.code_intelligence.jazzer.junit.FuzzTest;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
+import dev.tern.core.port.CutNumber;
 import dev.tern.fuzz.Decoding;
 import io.netty.buffer.Unpooled;
 import java.util.function.Function;
@@ -20,9 +21,10 @@ final class StreamFuzzTest {
     readFrames(bytes);
     // A fuzzer cannot guess a checksum, so it is given one.
     CRC32C checksum = new CRC32C();
-    checksum.update(bytes);
-    Output frame = new Output().writeInt(bytes.length).writeInt((int) checksum.getValue());
-    readFrames(frame.writeRaw(bytes).toBytes());
+    byte[] body = new Output().writeLong(1).writeRaw(bytes).toBytes();
+    checksum.update(body);
+    Output frame = new Output().writeInt(body.length).writeInt((int) checksum.getValue());
+    readFrames(frame.writeRaw(body).toBytes());
   }
 
   private static void shakeHands(byte[] stream, Function<Input, ?> reader) {
@@ -43,7 +45,10 @@ final class StreamFuzzTest {
   private static String transcript(byte[] stream, int pieceBytes) {
     StringBuilder heard = new StringBuilder();
     FrameReader reader =
-        new FrameReader((protocol, in) -> heard.append(protocol).append(in.remaining()));
+        new FrameReader(
+            FrameWriter.LARGEST_FRAME_BYTES,
+            new CutNumber(),
+            (protocol, in) -> heard.append(protocol).append(in.remaining()));
     try {
       for (int at = 0; at < stream.length; at += pieceBytes) {
         reader.feed(Unpooled.wrappedBuffer(stream, at, Math.min(pieceBytes, stream.length - at)));

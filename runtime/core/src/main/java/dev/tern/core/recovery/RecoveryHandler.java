@@ -11,9 +11,12 @@ import dev.tern.core.schema.Catalog;
 import dev.tern.core.shard.HostContext;
 import dev.tern.core.shard.LetterHolds;
 import dev.tern.core.shard.Shard;
+import dev.tern.core.store.Cuts;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -61,6 +64,16 @@ public final class RecoveryHandler {
     switch (request.errand()) {
       case RecoveryRequest.Look _ -> look(answer);
       case RecoveryRequest.Propose it -> propose(it.next(), answer);
+      case RecoveryRequest.StepCut it ->
+          inStore(
+              answer,
+              RecoveryResponse.CutStatus::new,
+              (cuts, done) -> cuts.step(it.cut(), it.step(), done));
+      case RecoveryRequest.ReadCut it ->
+          inStore(
+              answer,
+              RecoveryResponse.CutRows::new,
+              (cuts, done) -> cuts.scan(it.cut(), request.shard(), it.from(), done));
       case RecoveryRequest.ListHeard it ->
           enter(request.shard(), answer, _ -> answer.accept(heardWithin(it.withinMs())));
       case RecoveryRequest.NoteBackup _ -> enter(request.shard(), answer, _ -> noteBackup(atOnce));
@@ -133,6 +146,26 @@ public final class RecoveryHandler {
                           new RecoveryResponse.Trouble(
                               "the directory does not answer (" + it.reason() + ")", false);
                     }));
+  }
+
+  /** A cut is the store's business, so no shard need be open here. */
+  private <T> void inStore(
+      Consumer<RecoveryResponse> answer,
+      Function<T, RecoveryResponse> response,
+      BiConsumer<Cuts, Consumer<Result<T>>> request) {
+    if (!(host.store().cuts() instanceof Cuts cuts)) {
+      answer.accept(new RecoveryResponse.Trouble("its store cannot be backed up", true));
+      return;
+    }
+    request.accept(
+        cuts,
+        result ->
+            answer.accept(
+                switch (result) {
+                  case Result.Ok<T> it -> response.apply(it.value());
+                  case Result.Failed<T> it ->
+                      new RecoveryResponse.Trouble(it.reason(), it.forGood());
+                }));
   }
 
   private void noteBackup(Consumer<RecoveryResponse> answer) {

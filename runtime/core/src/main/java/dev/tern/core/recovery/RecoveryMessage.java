@@ -13,6 +13,7 @@ import dev.tern.core.port.Message;
 import dev.tern.core.port.Protocol;
 import dev.tern.core.sequencer.UpdateBatch;
 import dev.tern.core.sequencer.VerdictPage;
+import dev.tern.core.store.Cuts;
 import dev.tern.core.store.Store;
 import dev.tern.core.store.StoredShard;
 import dev.tern.core.trade.TradeRecord;
@@ -56,6 +57,10 @@ public sealed interface RecoveryMessage extends Message {
         case RecoveryRequest.NoteBackup _ -> out.writeByte(20);
         case RecoveryRequest.Load it -> it.part().write(out.writeByte(30).writeLong(it.backup()));
         case RecoveryRequest.CheckNames _ -> out.writeByte(31);
+        case RecoveryRequest.StepCut it ->
+            out.writeByte(21).writeLong(it.cut()).writeByte(it.step().ordinal());
+        case RecoveryRequest.ReadCut it ->
+            out.writeByte(22).writeLong(it.cut()).writeBytes(it.from());
         case RecoveryRequest.ListTrades _ -> out.writeByte(9);
         case RecoveryRequest.ListHeard it -> out.writeByte(11).writeVarLong(it.withinMs());
         case RecoveryRequest.Redo it -> {
@@ -98,6 +103,8 @@ public sealed interface RecoveryMessage extends Message {
             case 20 -> new RecoveryRequest.NoteBackup();
             case 30 -> new RecoveryRequest.Load(in.readLong(), StoredShard.read(in));
             case 31 -> new RecoveryRequest.CheckNames();
+            case 21 -> new RecoveryRequest.StepCut(in.readLong(), in.readEnum(Cuts.Step.values()));
+            case 22 -> new RecoveryRequest.ReadCut(in.readLong(), in.readBytes());
             default -> throw new Malformed("unknown kind of errand");
           };
       return new Request(ticket, region, shard, errand);
@@ -161,6 +168,8 @@ public sealed interface RecoveryMessage extends Message {
         case RecoveryResponse.CaptureChecked it ->
             out.writeByte(9).writeBoolean(it.trusted()).writeBoolean(it.shipped());
         case RecoveryResponse.Lapsed _ -> out.writeByte(6);
+        case RecoveryResponse.CutStatus it -> it.status().write(out.writeByte(21));
+        case RecoveryResponse.CutRows it -> it.rows().write(out.writeByte(22));
         case RecoveryResponse.Heard it ->
             out.writeByte(8).writeList(it.regions(), (id, to) -> to.writeVarLong(id));
         case RecoveryResponse.Verdicts it ->
@@ -198,6 +207,8 @@ public sealed interface RecoveryMessage extends Message {
                     in.readBoolean(), in.readList(it -> VerdictPage.of(it.readBytes())));
             case 8 -> new RecoveryResponse.Heard(in.readList(Input::readVarInt));
             case 9 -> new RecoveryResponse.CaptureChecked(in.readBoolean(), in.readBoolean());
+            case 21 -> new RecoveryResponse.CutStatus(Cuts.Status.read(in));
+            case 22 -> new RecoveryResponse.CutRows(Cuts.Rows.read(in));
             default -> throw new Malformed("unknown kind of finding");
           };
       return new Reply(ticket, finding);

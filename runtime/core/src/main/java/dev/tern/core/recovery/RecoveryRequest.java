@@ -4,6 +4,7 @@ import dev.tern.core.ActorId;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.link.ShardMessage;
 import dev.tern.core.sequencer.UpdateBatch;
+import dev.tern.core.store.Cuts;
 import dev.tern.core.store.StoredShard;
 import dev.tern.core.trade.TradeRecord;
 import java.util.List;
@@ -113,4 +114,10 @@ public sealed interface RecoveryRequest {
    */
   record Order(long session, ActorId actor, int region, List<UpdateBatch> batches)
       implements RecoveryRequest {}
+
+  /** Has any host take a step of a cut in its region's store. */
+  record StepCut(long cut, Cuts.Step step) implements RecoveryRequest {}
+
+  /** Has any host read a page of a shard as it was at a cut, from a key on. */
+  record ReadCut(long cut, byte[] from) implements RecoveryRequest {}
 }

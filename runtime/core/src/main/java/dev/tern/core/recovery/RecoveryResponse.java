@@ -3,6 +3,7 @@ package dev.tern.core.recovery;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Address;
 import dev.tern.core.sequencer.VerdictPage;
+import dev.tern.core.store.Cuts;
 import dev.tern.core.store.Store;
 import java.util.List;
 
@@ -56,4 +57,8 @@ public sealed interface RecoveryResponse {
    * @param lasting whether an operator must act before it is worth asking again
    */
   record Trouble(String reason, boolean lasting) implements RecoveryResponse {}
+
+  record CutStatus(Cuts.Status status) implements RecoveryResponse {}
+
+  record CutRows(Cuts.Rows rows) implements RecoveryResponse {}
 }

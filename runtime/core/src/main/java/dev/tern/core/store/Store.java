@@ -93,6 +93,11 @@ public interface Store {
     return null;
   }
 
+  /** Null if it cannot be backed up. */
+  default @Nullable Cuts cuts() {
+    return null;
+  }
+
   /** Each group holds one run of consecutive shards. */
   static int groupOf(int shard, int groups) {
     return shard == SYSTEM_SHARD ? 0 : shard * groups / Limits.SHARDS;

@@ -1,6 +1,7 @@
 package dev.tern.store.postgres;
 
 import dev.tern.core.store.Commit;
+import dev.tern.core.store.Cuts;
 import dev.tern.core.store.Store.Entry;
 import dev.tern.core.store.Store.Mark;
 import dev.tern.core.store.Store.Page;
@@ -111,12 +112,8 @@ final class PostgresReads {
     try (PreparedStatement query = connection.prepareStatement(SCAN)) {
       for (PostgresRequest<Scan, Page> request : round) {
         Scan scan = request.question;
-        query.setBytes(1, scan.from());
-        query.setBytes(2, scan.to());
-        query.setInt(3, MOST_A_PAGE);
-        query.setInt(4, scan.maxBytes());
-        query.setInt(5, scan.mark().shard());
-        try (ResultSet rows = query.executeQuery()) {
+        try (ResultSet rows =
+            scan(query, scan.mark().shard(), scan.from(), scan.to(), scan.maxBytes())) {
           if (rows.next() && isAt(rows, scan.mark())) {
             request.succeed(page(rows, scan.maxBytes()));
           } else {
@@ -125,6 +122,26 @@ final class PostgresReads {
         }
       }
     }
+  }
+
+  /** Reads what the connection's transaction sees. */
+  static Cuts.Rows scanView(Connection connection, int shard, byte[] from) throws SQLException {
+    try (PreparedStatement query = connection.prepareStatement(SCAN);
+        ResultSet rows = scan(query, shard, from, Cuts.beyondEveryKey(), Cuts.PAGE_BYTES)) {
+      rows.next();
+      return new Cuts.Rows(rows.getLong(1), page(rows, Cuts.PAGE_BYTES));
+    }
+  }
+
+  private static ResultSet scan(
+      PreparedStatement query, int shard, byte[] from, byte[] to, int maxBytes)
+      throws SQLException {
+    query.setBytes(1, from);
+    query.setBytes(2, to);
+    query.setInt(3, MOST_A_PAGE);
+    query.setInt(4, maxBytes);
+    query.setInt(5, shard);
+    return query.executeQuery();
   }
 
   private static Page page(ResultSet rows, int maxBytes) throws SQLException {

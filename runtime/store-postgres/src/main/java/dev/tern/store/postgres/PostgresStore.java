@@ -3,6 +3,7 @@ package dev.tern.store.postgres;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Result;
 import dev.tern.core.store.Commit;
+import dev.tern.core.store.Cuts;
 import dev.tern.core.store.Store;
 import dev.tern.store.postgres.PostgresReads.Read;
 import dev.tern.store.postgres.PostgresReads.Scan;
@@ -44,6 +45,7 @@ public final class PostgresStore implements Store, AutoCloseable {
   private final ConnectionWorker<Commit, int[]> checks;
   private final ConnectionWorker<Read, Optional<byte[]>> reads;
   private final ConnectionWorker<Scan, Page> scans;
+  private final PostgresCuts cuts;
 
   public PostgresStore(Loop loop, PostgresDatabase database) {
     this(loop, () -> database);
@@ -59,6 +61,7 @@ public final class PostgresStore implements Store, AutoCloseable {
     checks = new ConnectionWorker<>("check", database, PostgresReads::check);
     reads = new ConnectionWorker<>("read", database, PostgresReads::read);
     scans = new ConnectionWorker<>("scan", database, PostgresReads::scan);
+    cuts = new PostgresCuts(loop, database);
   }
 
   @Override
@@ -69,6 +72,11 @@ public final class PostgresStore implements Store, AutoCloseable {
   @Override
   public boolean mayFailOverToALateCopy() {
     return true;
+  }
+
+  @Override
+  public Cuts cuts() {
+    return cuts;
   }
 
   @Override
@@ -104,6 +112,7 @@ public final class PostgresStore implements Store, AutoCloseable {
   @Override
   public void close() {
     List.of(fences, commits, checks, reads, scans).forEach(ConnectionWorker::close);
+    cuts.close();
   }
 
   /** A warning is all that tells of a commit whose wait for the standbys was cancelled. */

@@ -1,8 +1,10 @@
 package dev.tern.store.raft;
 
 import dev.tern.core.port.Address;
+import dev.tern.core.port.CutNumber;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Network;
+import dev.tern.core.port.NodeNetwork;
 import dev.tern.core.port.Protocol;
 import dev.tern.store.raft.config.StoreSettings;
 import dev.tern.store.raft.group.ReplicaHealth;
@@ -47,6 +49,7 @@ public final class StoreNode {
 
   private final Loop loop;
   private final StorePlatform platform;
+  private final CutNumber cutNumber;
   private final IdentityAgent identity;
   private final CompletableFuture<PlacementAgent> steward = new CompletableFuture<>();
   private final CompletableFuture<StandbyAgent> standby = new CompletableFuture<>();
@@ -54,10 +57,11 @@ public final class StoreNode {
   private boolean stopped;
 
   private StoreNode(
-      Path folder, Loop loop, Network network, StoreSettings settings, StorePlatform platform)
+      Path folder, Loop loop, NodeNetwork network, StoreSettings settings, StorePlatform platform)
       throws IOException {
     this.loop = loop;
     this.platform = platform;
+    cutNumber = network.cutNumber();
     identity =
         new IdentityAgent(
             folder, loop, network, settings, platform.workers()::chore, platform.database());
@@ -80,7 +84,8 @@ public final class StoreNode {
     if (stopped) {
       return;
     }
-    LocalReplicas holdings = new LocalReplicas(folder, loop, network, settings, platform, identity);
+    LocalReplicas holdings =
+        new LocalReplicas(folder, loop, network, cutNumber, settings, platform, identity);
     PlacementAgent steward =
         new PlacementAgent(
             loop, network, settings.withSeeds(identity.seeds()), holdings, platform.workers());
@@ -115,7 +120,7 @@ public final class StoreNode {
    * @throws IdentityMismatch if the folder does not fit the settings
    */
   public static StoreNode start(
-      Path folder, Loop loop, Network network, StoreSettings settings, ShardDatabase database) {
+      Path folder, Loop loop, NodeNetwork network, StoreSettings settings, ShardDatabase database) {
     return start(folder, loop, network, settings, database, _ -> {});
   }
 
@@ -123,7 +128,7 @@ public final class StoreNode {
   public static StoreNode start(
       Path folder,
       Loop loop,
-      Network network,
+      NodeNetwork network,
       StoreSettings settings,
       ShardDatabase database,
       LongConsumer onSync) {
@@ -137,7 +142,7 @@ public final class StoreNode {
 
   /** As the other {@code start}, on a platform that may be simulated. */
   public static StoreNode start(
-      Path folder, Loop loop, Network network, StoreSettings settings, StorePlatform platform) {
+      Path folder, Loop loop, NodeNetwork network, StoreSettings settings, StorePlatform platform) {
     try {
       return new StoreNode(folder, loop, network, settings, platform);
     } catch (IOException e) {

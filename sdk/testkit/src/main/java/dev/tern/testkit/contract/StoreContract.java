@@ -3,6 +3,7 @@ package dev.tern.testkit.contract;
 import static dev.tern.testkit.contract.Batch.bytes;
 import static dev.tern.testkit.contract.Batch.commitOf;
 import static dev.tern.testkit.contract.Batch.text;
+import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -11,6 +12,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.tern.core.Limits;
 import dev.tern.core.port.Result;
 import dev.tern.core.store.Commit;
+import dev.tern.core.store.Cuts;
 import dev.tern.core.store.Store;
 import dev.tern.core.store.Store.Mark;
 import dev.tern.core.store.Store.Page;
@@ -319,6 +321,36 @@ public abstract class StoreContract {
       ok(commit(new Batch(last, epoch, 1).put("k", "v" + last)));
       assertEquals(Optional.of("v" + last), read(new Mark(last, epoch, 1), "k"));
     }
+  }
+
+  @Test
+  public void keepsTheViewOfACutWhileWritesGoOn() {
+    fence(shard, 1);
+    String large = "v".repeat(Cuts.PAGE_BYTES);
+    ok(commit(new Batch(shard, 1, 1).put("a", "1").put("b", large).put("c", "1")));
+    long cut = ok(step(0, Cuts.Step.SURVEY)).latest() + 1 + shard;
+    List.of(Cuts.Step.PAUSE, Cuts.Step.PIN, Cuts.Step.KEEP).forEach(it -> ok(step(cut, it)));
+
+    ok(commit(new Batch(shard, 1, 2).append("a", "2").delete("c").put("d", "2")));
+    fence(shard, 1);
+    ok(step(cut, Cuts.Step.KEEP));
+
+    Cuts.Rows first = ok(scanAt(cut, ""));
+    Cuts.Rows rest = ok(scanAt(cut, "b\0"));
+    assertEquals(List.of("a=1", "b=" + large), rows(first.page()));
+    assertEquals(List.of("c=1"), rows(rest.page()));
+    assertEquals(List.of(true, false), List.of(first.page().more(), rest.page().more()));
+    assertEquals(1, rest.epoch());
+    assertEquals(List.of("a=12"), rows(scan(new Mark(shard, 2, 0), "", "b", BIG_PAGE)));
+    ok(step(cut, Cuts.Step.RELEASE));
+  }
+
+  private Result<Cuts.Status> step(long cut, Cuts.Step step) {
+    return call((store, done) -> requireNonNull(store.cuts()).step(cut, step, done));
+  }
+
+  private Result<Cuts.Rows> scanAt(long cut, String from) {
+    return call((store, done) -> requireNonNull(store.cuts()).scan(cut, shard, bytes(from), done));
   }
 
   private long fence(int fenced, long assignment) {

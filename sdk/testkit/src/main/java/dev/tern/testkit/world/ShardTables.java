@@ -2,6 +2,7 @@ package dev.tern.testkit.world;
 
 import dev.tern.core.port.Result;
 import dev.tern.core.store.Commit;
+import dev.tern.core.store.Cuts;
 import dev.tern.core.store.Store;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -143,6 +144,12 @@ final class ShardTables {
     return tables[shard].epoch;
   }
 
+  /** A page of a shard, whatever its epoch. */
+  Cuts.Rows rows(int shard, byte[] from) {
+    return new Cuts.Rows(
+        tables[shard].epoch, page(tables[shard].entries.tailMap(from), Cuts.PAGE_BYTES));
+  }
+
   List<byte[]> keys(int shard, byte[] from, byte[] to) {
     return List.copyOf(tables[shard].entries.subMap(from, to).keySet());
   }
@@ -152,16 +159,20 @@ final class ShardTables {
     if (view == null) {
       return new Result.Failed<>("the shard is not at the mark");
     }
+    return new Result.Ok<>(page(view, maxBytes));
+  }
+
+  private static Store.Page page(Map<byte[], byte[]> view, int maxBytes) {
     List<Store.Entry> page = new ArrayList<>();
     long bytes = 0;
     for (Map.Entry<byte[], byte[]> entry : view.entrySet()) {
       page.add(new Store.Entry(entry.getKey().clone(), entry.getValue().clone()));
       bytes += entry.getKey().length + entry.getValue().length;
       if (bytes >= maxBytes) {
-        return new Result.Ok<>(new Store.Page(page, true));
+        return new Store.Page(page, true);
       }
     }
-    return new Result.Ok<>(new Store.Page(page, false));
+    return new Store.Page(page, false);
   }
 
   /** The keys in {@code [from, to)}, or null if no view of the mark's epoch includes the mark. */

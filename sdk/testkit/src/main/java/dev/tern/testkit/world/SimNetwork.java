@@ -10,9 +10,11 @@ import dev.tern.core.access.VerifiedToken;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.link.ShardEnvelope;
 import dev.tern.core.port.Address;
+import dev.tern.core.port.CutNumber;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Message;
 import dev.tern.core.port.Network;
+import dev.tern.core.port.NodeNetwork;
 import dev.tern.core.port.Peer;
 import dev.tern.core.port.Protocol;
 import dev.tern.core.standby.NeedsNetwork;
@@ -113,7 +115,7 @@ public final class SimNetwork {
   }
 
   /** One loop's network. */
-  public final class Endpoint implements Network {
+  public final class Endpoint implements NodeNetwork {
     private final SimProcess process;
     private final Address address;
     private final Map<Protocol, Receiver> receivers = new EnumMap<>(Protocol.class);
@@ -130,6 +132,11 @@ public final class SimNetwork {
     private Endpoint(SimProcess process, Address address) {
       this.process = process;
       this.address = address;
+    }
+
+    @Override
+    public CutNumber cutNumber() {
+      return process.cutNumber();
     }
 
     @Override
@@ -250,7 +257,7 @@ public final class SimNetwork {
     }
   }
 
-  private record Packet(Protocol protocol, byte[] bytes) {}
+  private record Packet(Protocol protocol, byte[] bytes, long cut) {}
 
   private final class Direction implements Peer {
     final Connection connection;
@@ -293,7 +300,7 @@ public final class SimNetwork {
       if (scratch.size() > Limits.MESSAGE_BYTES) {
         throw new IllegalArgumentException("a message has " + scratch.size() + " bytes");
       }
-      Packet packet = new Packet(message.protocol(), scratch.toBytes());
+      Packet packet = new Packet(message.protocol(), scratch.toBytes(), from.cutNumber().get());
       world.digest(Arrays.hashCode(packet.bytes));
       world.trace(
           () ->
@@ -405,6 +412,7 @@ public final class SimNetwork {
     }
 
     private void deliver(Packet packet) {
+      to.cutNumber().raiseTo(packet.cut);
       Network.Receiver receiver = to.receivers.get(packet.protocol);
       if (receiver != null) {
         byte[] lent = packet.bytes.clone();

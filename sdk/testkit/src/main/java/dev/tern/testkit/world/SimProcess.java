@@ -1,5 +1,6 @@
 package dev.tern.testkit.world;
 
+import dev.tern.core.port.CutNumber;
 import dev.tern.core.port.Loop;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -23,6 +24,7 @@ public final class SimProcess {
   private final String region;
   private final String name;
   private final Role role;
+  private final CutNumber cutNumber = new CutNumber();
   private final long originNanos;
   private final Queue<World.Event> overdue = new ArrayDeque<>(0);
   private long wallStepMs;
@@ -55,6 +57,11 @@ public final class SimProcess {
 
   public Role role() {
     return role;
+  }
+
+  /** A client has none that anyone hears of. */
+  CutNumber cutNumber() {
+    return role == Role.CLIENT ? new CutNumber() : cutNumber;
   }
 
   public boolean alive() {

@@ -5,6 +5,7 @@ import dev.tern.core.port.Result;
 import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.standby.Shipper;
 import dev.tern.core.store.Commit;
+import dev.tern.core.store.Cuts;
 import dev.tern.core.store.LogVector;
 import dev.tern.core.store.Shipping;
 import dev.tern.core.store.ShippingProgress;
@@ -30,7 +31,10 @@ public final class SimStore {
     private final ShardTables tables;
     private final List<SimGroupLog.Copy> logs;
 
-    private Copy(ShardTables tables, List<SimGroupLog.Copy> logs) {
+    private final List<Long> cutsPassed;
+
+    private Copy(ShardTables tables, List<SimGroupLog.Copy> logs, List<Long> cutsPassed) {
+      this.cutsPassed = cutsPassed;
       this.logs = logs;
       this.tables = tables;
     }
@@ -44,6 +48,7 @@ public final class SimStore {
   private ShardTables tables;
   private final int groups;
   private final int siteTerm;
+  private final SimCuts cuts;
   private final List<SimGroupLog> logs;
   private final Map<Integer, Map<Long, Long>> grantNanos = new HashMap<>();
   private long slowNanos;
@@ -65,6 +70,7 @@ public final class SimStore {
     this.tables = new ShardTables(groups);
     this.groups = groups;
     this.siteTerm = siteTerm;
+    this.cuts = new SimCuts(world, this, groups);
     this.logs =
         IntStream.range(0, groups).mapToObj(it -> new SimGroupLog(world, this, it)).toList();
     this.coldStarts = 1 + ((long) siteTerm << 32);
@@ -113,14 +119,20 @@ public final class SimStore {
     return database;
   }
 
+  /** How many views its groups keep for backups. */
+  public int pinnedViews() {
+    return cuts.views();
+  }
+
   public Copy copy() {
-    return new Copy(tables.copy(), logs.stream().map(SimGroupLog::copy).toList());
+    return new Copy(tables.copy(), logs.stream().map(SimGroupLog::copy).toList(), cuts.passed());
   }
 
   /** Replaces all that it holds, as a restore of its disks or a failover to a late standby does. */
   public void putBack(Copy copy) {
     world.count("store: put back");
     tables = copy.tables.copy();
+    cuts.restart(copy.cutsPassed);
     IntStream.range(0, groups).forEach(it -> logs.get(it).putBack(copy.logs.get(it)));
     coldStart();
   }
@@ -130,6 +142,7 @@ public final class SimStore {
     if (!database) {
       world.count("store: cold start");
       coldStarts++;
+      cuts.restart(cuts.passed());
       for (int group = 0; group < groups; group++) {
         tables.endEpochs(group);
         logs.get(group).changeLeader();
@@ -197,6 +210,14 @@ public final class SimStore {
     return SYNC_NANOS + slowNanos;
   }
 
+  long coldStartOf(int group) {
+    return database ? Store.NO_COLD_START : coldStarts * groups + group;
+  }
+
+  ShardTables snapshot() {
+    return tables.copy();
+  }
+
   ShardTables snapshot(int group) {
     ShardTables snapshot = new ShardTables(groups);
     snapshot.replace(group, tables);
@@ -208,8 +229,7 @@ public final class SimStore {
     if (epoch != Store.DECLINED) {
       grantNanos.computeIfAbsent(shard, _ -> new HashMap<>(4)).put(epoch, world.nanos());
     }
-    long ofGroup = coldStarts * groups + Store.groupOf(shard, groups);
-    return new Result.Ok<>(new Store.Fence(epoch, database ? Store.NO_COLD_START : ofGroup));
+    return new Result.Ok<>(new Store.Fence(epoch, coldStartOf(Store.groupOf(shard, groups))));
   }
 
   private boolean failsScan() {
@@ -231,6 +251,7 @@ public final class SimStore {
     private final SimStoreRequests writes;
     private final SimStoreRequests reads;
     private LogVector seen = LogVector.NONE;
+    private @Nullable Cuts ownCuts;
 
     Adapter(SimStoreRequests writes, SimStoreRequests reads) {
       this.writes = writes;
@@ -300,6 +321,10 @@ public final class SimStore {
           what,
           writeNanos(),
           () -> {
+            if (cuts.paused()) {
+              return new Result.Failed<T>("the tables are locked");
+            }
+            cuts.beforeEntry(group);
             after[0] = logs.get(group).append(needs, entry);
             return effect.get();
           },
@@ -309,6 +334,12 @@ public final class SimStore {
             }
             done.accept(result);
           });
+    }
+
+    @Override
+    public Cuts cuts() {
+      ownCuts = ownCuts == null ? cuts.connect(writes, reads) : ownCuts;
+      return ownCuts;
     }
 
     @Override

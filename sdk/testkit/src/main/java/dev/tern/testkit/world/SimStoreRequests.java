@@ -1,5 +1,6 @@
 package dev.tern.testkit.world;
 
+import dev.tern.core.port.CutNumber;
 import dev.tern.core.port.Result;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -40,6 +41,32 @@ final class SimStoreRequests {
    * after.
    */
   <T> void run(
+      Supplier<String> what, long workNanos, Supplier<Result<T>> effect, Consumer<Result<T>> done) {
+    if (store.isDatabase()) {
+      exchange(what, workNanos, effect, done);
+      return;
+    }
+    // Both ways bear the number of the cut, as between any two nodes.
+    CutNumber ofStore = store.process().cutNumber();
+    long[] borne = {caller.cutNumber().get()};
+    exchange(
+        what,
+        workNanos,
+        () -> {
+          ofStore.raiseTo(borne[0]);
+          Result<T> result = effect.get();
+          borne[0] = ofStore.get();
+          return result;
+        },
+        result -> {
+          if (result instanceof Result.Ok) {
+            caller.cutNumber().raiseTo(borne[0]);
+          }
+          done.accept(result);
+        });
+  }
+
+  private <T> void exchange(
       Supplier<String> what, long workNanos, Supplier<Result<T>> effect, Consumer<Result<T>> done) {
     long timeoutAtNanos = caller.nowNanos() + TIMEOUT_NANOS;
     FaultRates mishaps = links.mishaps();

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tern.core.port.Result;
+import dev.tern.core.store.Cuts;
 import dev.tern.core.store.Store;
 import dev.tern.store.postgres.PostgresDatabase;
 import dev.tern.store.postgres.PostgresStore;
@@ -203,6 +204,47 @@ class PostgresStoreIT extends StoreContract {
       assertThat(commit(store, new Batch(0, 1, 1).put("k", "v".repeat(8 << 20))).join())
           .isInstanceOf(Result.Ok.class);
     }
+  }
+
+  @Test
+  void noHostWritesDuringAPauseAndOneThatIsLeftEndsByItselfWithItsView() throws SQLException {
+    try (PostgresStore pausing = open(server, "paused");
+        PostgresStore writing = open(server, "paused")) {
+      fence(writing).join();
+      assertThat(step(pausing, 1, Cuts.Step.PAUSE)).isInstanceOf(Result.Ok.class);
+
+      commit(writing, 1);
+      Patience.until(
+          "the commit to wait",
+          () -> server.execute("SELECT FROM pg_locks WHERE NOT granted"),
+          it -> it == 1);
+      Patience.until(
+          "the commit to pass", () -> server.execute("SELECT FROM paused.entries"), it -> it == 1);
+
+      assertThat(step(pausing, 1, Cuts.Step.KEEP)).isInstanceOf(Result.Failed.class);
+      assertThat(step(pausing, 1, Cuts.Step.KEEP))
+          .as("a new connection does not pass for the view")
+          .isInstanceOfSatisfying(Result.Failed.class, it -> assertThat(it.forGood()).isTrue());
+    }
+  }
+
+  @Test
+  void aViewThatIsReleasedLeavesNoTransactionOpen() throws SQLException {
+    String open = "SELECT FROM pg_stat_activity WHERE state = 'idle in transaction'";
+    try (PostgresStore store = open(server, "released")) {
+      step(store, 1, Cuts.Step.PAUSE);
+      assertThat(step(store, 1, Cuts.Step.KEEP)).isInstanceOf(Result.Ok.class);
+      assertThat(server.execute(open)).isOne();
+
+      step(store, 1, Cuts.Step.RELEASE);
+
+      Patience.until("the transaction to end", () -> server.execute(open), it -> it == 0);
+    }
+  }
+
+  private static Result<Cuts.Status> step(PostgresStore store, long cut, Cuts.Step step) {
+    return PostgresStoreIT.<Cuts.Status>ask(store, (_, done) -> store.cuts().step(cut, step, done))
+        .join();
   }
 
   /** Tries again after a failure, as a shard does. */

@@ -1,5 +1,6 @@
 package dev.tern.simulator.store;
 
+import dev.tern.api.View;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
@@ -120,10 +121,44 @@ final class FileTables implements Tables {
   }
 
   @Override
+  public View pin() {
+    Map<Integer, Rows> pinned = new TreeMap<>();
+    shards.forEach(
+        (shard, rows) -> {
+          Rows copy = pinned.computeIfAbsent(shard, _ -> new Rows());
+          copy.values.putAll(rows.values);
+          copy.state = rows.state;
+        });
+    return new View() {
+      @Override
+      public boolean isReady() {
+        return true;
+      }
+
+      @Override
+      public ShardState state(int shard) {
+        return pinned.getOrDefault(shard, new Rows()).state;
+      }
+
+      @Override
+      public Store.Page scan(int shard, byte[] from, byte[] to, int maxBytes) {
+        return page(pinned.getOrDefault(shard, new Rows()), from, to, maxBytes);
+      }
+
+      @Override
+      public void close() {}
+    };
+  }
+
+  @Override
   public Store.Page scan(int shard, byte[] from, byte[] to, int maxBytes) {
+    return page(rows(shard), from, to, maxBytes);
+  }
+
+  private static Store.Page page(Rows rows, byte[] from, byte[] to, int maxBytes) {
     List<Store.Entry> entries = new ArrayList<>();
     long roomBytes = Math.max(1, maxBytes);
-    for (var row : rows(shard).values.subMap(from, to).entrySet()) {
+    for (var row : rows.values.subMap(from, to).entrySet()) {
       entries.add(new Store.Entry(row.getKey(), row.getValue()));
       roomBytes -= entries.getLast().sizeBytes();
       if (roomBytes <= 0) {

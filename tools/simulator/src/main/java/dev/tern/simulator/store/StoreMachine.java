@@ -2,7 +2,7 @@ package dev.tern.simulator.store;
 
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
-import dev.tern.core.port.Network;
+import dev.tern.core.port.NodeNetwork;
 import dev.tern.simulator.disk.SimDisk;
 import dev.tern.simulator.raft.SimRaft;
 import dev.tern.simulator.raft.SimThreads;
@@ -146,7 +146,7 @@ final class StoreMachine {
             new DiskWorkers(threads.memoryThread(), threads.diskThread()),
             new FileStorage(),
             memory);
-    Network network = cluster.internet.bind(started, self.address());
+    NodeNetwork network = cluster.internet.bind(started, self.address());
     StoreNode node = StoreNode.start(root.resolve("store"), loop, network, settings, platform);
     storeAtStart = node.identity().store();
     Loop hostLoop = started.newLoop();

@@ -85,7 +85,7 @@ final class LeaderRequests {
     switch (reply.verdict()) {
       case DONE -> request.done().accept(new Result.Ok<>(new Input(reply.body())));
       case LATER -> GroupClient.failSoon(loop, reply.reason(), request.done());
-      case NEVER -> GroupClient.failForGood(loop, reply.reason(), request.done());
+      case NEVER, NO_VIEW -> GroupClient.failForGood(loop, reply.reason(), request.done());
       case ELSEWHERE -> {
         fail(request.done(), reply.reason());
         finder.depose(request.to());

@@ -5,6 +5,7 @@ import dev.tern.api.spi.Output;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Result;
 import dev.tern.core.store.Commit;
+import dev.tern.core.store.Cuts;
 import dev.tern.core.store.Shipping;
 import dev.tern.core.store.Store;
 import dev.tern.store.raft.machine.RegionRequests;
@@ -50,6 +51,11 @@ public final class RaftStore implements Store {
   @Override
   public Shipping shipping() {
     return shipping;
+  }
+
+  @Override
+  public Cuts cuts() {
+    return new RaftCuts(groups);
   }
 
   @Override

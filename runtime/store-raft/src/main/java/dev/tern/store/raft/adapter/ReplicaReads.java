@@ -11,8 +11,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +22,15 @@ import org.jspecify.annotations.Nullable;
  * finds it behind goes on to the leader, and one whose replica is lost goes to the next nearest.
  */
 final class ReplicaReads {
-  private record Asked(byte[] body, int weight, long sinceMs, Consumer<Result<Input>> done) {}
+  /**
+   * @param lacking the replicas that have said that they have no view of its cut
+   */
+  private record Asked(
+      byte[] body,
+      int weight,
+      long sinceMs,
+      List<ReplicaLiveness> lacking,
+      Consumer<Result<Input>> done) {}
 
   private record Sent(Asked asked, ReplicaLiveness to, long atMs) {}
 
@@ -28,7 +38,7 @@ final class ReplicaReads {
   private static final int MAX_IN_FLIGHT = 2048;
 
   /** Small enough that a burst spreads over a replica's reader threads. */
-  private static final int PACK_WEIGHT = 64;
+  static final int PACK_WEIGHT = 64;
 
   static final int READ_WEIGHT = 1;
 
@@ -83,7 +93,8 @@ final class ReplicaReads {
       GroupClient.failSoon(loop, "too many reads are waiting for the store", done);
       return;
     }
-    (leaderFirst ? forLeader : forNearest).add(new Asked(body, weight, loop.millis(), done));
+    (leaderFirst ? forLeader : forNearest)
+        .add(new Asked(body, weight, loop.millis(), List.of(), done));
     long waitNanos = lingerUntilNanos - loop.nanos();
     if (flushDue || waitNanos <= 0 || forNearest.size() + forLeader.size() >= WORTH_A_MESSAGE) {
       flushSoon();
@@ -150,6 +161,8 @@ final class ReplicaReads {
     switch (reply.verdict()) {
       case DONE -> asked.done().accept(new Result.Ok<>(new Input(reply.body())));
       case NEVER -> GroupClient.failSoon(loop, reply.reason(), asked.done());
+      case NO_VIEW -> askAnother(asked, question.to(), reply.reason());
+
       case LATER -> (leader == null || leader == question.to() ? resting : forLeader).add(asked);
       case ELSEWHERE -> {
         question.to().shun();
@@ -160,6 +173,23 @@ final class ReplicaReads {
     if (reply.verdict() != ReplicaReply.Verdict.DONE || lingering == null) {
       flushSoon();
     }
+  }
+
+  private void askAnother(Asked asked, ReplicaLiveness without, String reason) {
+    List<ReplicaLiveness> lacking =
+        Stream.concat(asked.lacking().stream(), Stream.of(without)).distinct().toList();
+    Optional<ReplicaLiveness> other =
+        finder.contacts().stream().filter(it -> it.serves() && !lacking.contains(it)).findFirst();
+    if (other.isEmpty()) {
+      GroupClient.failForGood(loop, reason, asked.done());
+      return;
+    }
+    Deque<Asked> unsent =
+        new ArrayDeque<>(
+            List.of(
+                new Asked(asked.body(), asked.weight(), asked.sinceMs(), lacking, asked.done())));
+    send(unsent, other.get());
+    resting.addAll(unsent);
   }
 
   /** Asks others what a lost replica was asked. */

@@ -13,7 +13,9 @@ public sealed interface GroupRules permits RegionRules, DirectoryRules {
     /** Not yet: it has not applied what the question must see. */
     BEHIND,
     /** Never again: the shard is in a later epoch. */
-    SUPERSEDED
+    SUPERSEDED,
+    /** Never here: this replica has no view of the cut, though another may. */
+    NO_VIEW
   }
 
   /**

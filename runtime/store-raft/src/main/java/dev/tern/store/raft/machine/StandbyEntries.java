@@ -31,6 +31,8 @@ public final class StandbyEntries {
 
   /** An entry of a region's log, or null if it changes no shard. */
   public static @Nullable ShippedEntry shipped(long index, long term, Input entry) {
+    // A standby has no part in a cut.
+    CutEntries.skip(entry);
     int length = entry.remaining();
     if (length == 0) {
       return null;

@@ -4,7 +4,9 @@ import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
 import dev.tern.core.Check;
+import dev.tern.core.port.CutNumber;
 import dev.tern.core.shard.StoreKeys;
+import dev.tern.core.store.Cuts;
 import dev.tern.core.store.Store;
 import dev.tern.store.raft.group.ReplicatedStateMachine;
 import dev.tern.store.raft.table.AtomicFolders;
@@ -42,29 +44,50 @@ public final class TableMachine implements ReplicatedStateMachine {
    */
   public record Compacted(long mark, long index) {}
 
-  /** A host's keys all begin with a letter. */
-  private static final byte[] BEYOND_EVERY_KEY = {-1};
-
   private static final int PAGE_BYTES = 1 << 20;
 
   private final Path live;
   private final GroupRules rules;
   private final Storage storage;
+  private final CutNumber node;
 
   /** Shared by readers and snapshots, and taken whole to close the tables under them. */
   private final ReadWriteLock inUse = new ReentrantReadWriteLock();
 
   private volatile @Nullable Tables tables;
+
+  /** Those of the tables that were opened last. */
+  private volatile MachineCuts cuts;
+
   private volatile boolean halfApplied;
 
   /** By shard, for the present tables. A snapshot from another replica brings its own files. */
   private final Map<Integer, Compacted> compacted = new ConcurrentHashMap<>();
 
+  /** For one that serves nobody. */
   public TableMachine(Path folder, GroupRules rules, Storage storage) throws IOException {
+    this(folder, rules, storage, new CutNumber());
+  }
+
+  public TableMachine(Path folder, GroupRules rules, Storage storage, CutNumber node)
+      throws IOException {
+    this.node = node;
     this.live = Files.createDirectories(folder).resolve("tables");
     this.rules = rules;
     this.storage = storage;
-    tables = storage.open(live);
+    openTables();
+  }
+
+  /** The node has the tables' number before anyone can read them. */
+  private void openTables() throws IOException {
+    Tables opened = storage.open(live);
+    try {
+      cuts = new MachineCuts(node, rules, opened);
+    } catch (IOException e) {
+      opened.close();
+      throw e;
+    }
+    tables = opened;
   }
 
   @Override
@@ -77,7 +100,24 @@ public final class TableMachine implements ReplicatedStateMachine {
   public synchronized byte[] apply(long index, long term, Input entry) throws IOException {
     Tables open = open();
     Check.that(index > open.appliedIndex(), "an entry would be applied twice, or out of order");
-    return open.apply(index, writer -> applyRules(index, term, entry, open, writer));
+    Tables.Changes<byte[]> byRules = writer -> applyRules(index, term, entry, open, writer);
+    return CutEntries.isNext(entry)
+        ? cuts.apply(index, entry, byRules)
+        : open.apply(index, byRules);
+  }
+
+  /** The form in which a leader must log an entry that it has been sent. */
+  public byte[] toLog(byte[] entry) {
+    return cuts.toLog(entry);
+  }
+
+  public boolean hasViews() {
+    return cuts.hasViews();
+  }
+
+  /** Counts a second against the leases of the views. It may wait for a read of the disk. */
+  public void ageViews() {
+    cuts.age(1);
   }
 
   @Override
@@ -113,7 +153,11 @@ public final class TableMachine implements ReplicatedStateMachine {
     try {
       Tables open = tables;
       GroupRules.Standing standing =
-          open == null ? GroupRules.Standing.BEHIND : rules.answer(question, open, answer);
+          open == null
+              ? GroupRules.Standing.BEHIND
+              : CutEntries.isNext(question)
+                  ? cuts.answer(question, answer)
+                  : rules.answer(question, open, answer);
       return halfApplied ? GroupRules.Standing.BEHIND : standing;
     } finally {
       inUse.readLock().unlock();
@@ -150,7 +194,7 @@ public final class TableMachine implements ReplicatedStateMachine {
     List<Store.Entry> entries = new ArrayList<>();
     byte[] from = {};
     while (true) {
-      Store.Page page = open().scan(shard, from, BEYOND_EVERY_KEY, PAGE_BYTES);
+      Store.Page page = open().scan(shard, from, Cuts.beyondEveryKey(), PAGE_BYTES);
       entries.addAll(page.entries());
       if (!page.more()) {
         return entries;
@@ -188,6 +232,9 @@ public final class TableMachine implements ReplicatedStateMachine {
               : open.get(shard, StoreKeys.erasureMark()) instanceof byte[] it
                   ? new Input(it).readLong()
                   : 0;
+      // An erasure waits for a backup that was cut before it.
+      reached =
+          shard == Store.SYSTEM_SHARD ? reached : Math.min(reached, cuts.oldestErasureMark(shard));
       if (reached >= mark) {
         open.compact(shard);
         if (shard != Store.SYSTEM_SHARD && StandbyRows.settled(open) > 0) {
@@ -225,7 +272,7 @@ public final class TableMachine implements ReplicatedStateMachine {
   public void load(Path folder) throws IOException {
     close();
     AtomicFolders.restore(folder, live);
-    tables = storage.open(live);
+    openTables();
   }
 
   @Override
@@ -249,6 +296,7 @@ public final class TableMachine implements ReplicatedStateMachine {
       Tables open = tables;
       tables = null;
       if (open != null) {
+        cuts.close();
         open.close();
       }
     } finally {

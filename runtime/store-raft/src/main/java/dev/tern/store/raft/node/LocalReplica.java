@@ -1,6 +1,7 @@
 package dev.tern.store.raft.node;
 
 import dev.tern.core.port.Address;
+import dev.tern.core.port.CutNumber;
 import dev.tern.store.raft.group.GroupSettings;
 import dev.tern.store.raft.group.Replica;
 import dev.tern.store.raft.group.ReplicaResult;
@@ -34,6 +35,7 @@ final class LocalReplica {
   private final Address self;
   private final GroupRules rules;
   private final TableMachine.Storage storage;
+  private final CutNumber node;
   private final Replica replica;
   private volatile @Nullable TableMachine machine;
 
@@ -53,8 +55,10 @@ final class LocalReplica {
       Address self,
       GroupRules rules,
       TableMachine.Storage storage,
+      CutNumber node,
       Replicas replicas,
       GroupSettings settings) {
+    this.node = node;
     this.group = group;
     this.self = self;
     this.rules = rules;
@@ -63,7 +67,7 @@ final class LocalReplica {
   }
 
   private ReplicatedStateMachine openMachine(Path folder) throws IOException {
-    TableMachine opened = new TableMachine(folder, rules, storage);
+    TableMachine opened = new TableMachine(folder, rules, storage, node);
     machine = opened;
     return opened;
   }
@@ -79,6 +83,13 @@ final class LocalReplica {
   /** The machine, if it may be read. */
   @Nullable TableMachine servingMachine() {
     return replica.caughtUp() ? machine : null;
+  }
+
+  /** Call it each second. */
+  void ageViews(DiskWorkers workers) {
+    if (machine instanceof TableMachine open && open.hasViews()) {
+      workers.chore(open::ageViews);
+    }
   }
 
   boolean changingMembers() {

@@ -3,6 +3,7 @@ package dev.tern.store.raft.node;
 import static dev.tern.store.raft.wire.GroupView.DIRECTORY;
 
 import dev.tern.core.port.Address;
+import dev.tern.core.port.CutNumber;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Network;
 import dev.tern.core.store.Store;
@@ -66,6 +67,7 @@ public final class LocalReplicas implements ReplicaOwner {
   private final StoreIdentity store;
   private final DiskMonitor monitor;
   private final ReplicaPurge purge;
+  private final CutNumber cutNumber;
   private final Map<Integer, LocalReplica> held = new ConcurrentHashMap<>();
 
   /** The groups that count on this node already, unlike those that it is only joining. */
@@ -100,11 +102,13 @@ public final class LocalReplicas implements ReplicaOwner {
       Path root,
       Loop loop,
       Network network,
+      CutNumber cutNumber,
       StoreSettings settings,
       StorePlatform platform,
       IdentityAgent identity)
       throws IOException {
     this.identity = identity;
+    this.cutNumber = cutNumber;
     DiskIdentity disk = identity.known().resultNow();
     store = Objects.requireNonNull(disk.store());
     this.loop = loop;
@@ -195,6 +199,11 @@ public final class LocalReplicas implements ReplicaOwner {
 
   ForkedDirectoryClaims keptClaims() {
     return keptClaims;
+  }
+
+  /** Call it each second. */
+  void ageViews() {
+    held.values().forEach(it -> it.ageViews(workers));
   }
 
   DiskStatus checkDisk() {
@@ -452,7 +461,7 @@ public final class LocalReplicas implements ReplicaOwner {
     GroupSettings paced =
         group == DIRECTORY ? sized.wideArea() : sized.withBatchGapUs(settings.batchGapUs());
     LocalReplica opened =
-        new LocalReplica(group, self, rules, memory.storage(group), replicas, paced);
+        new LocalReplica(group, self, rules, memory.storage(group), cutNumber, replicas, paced);
     held.put(group, opened);
     onDisk.add(group);
     opened.replica().onChange(() -> opened.announceIfLeading(loop.millis()));

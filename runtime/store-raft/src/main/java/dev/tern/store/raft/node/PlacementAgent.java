@@ -161,6 +161,7 @@ public final class PlacementAgent {
     round = loop.scheduleMs(ROUND_MS, this::round);
     asLeaderOf(0, this::planRegion);
     planDirectory();
+    holdings.ageViews();
     if (holdings.ranSecondDirectory()) {
       holdings.keptClaims().pursue(new RaftDirectory(loop, directoryGroup));
     }

@@ -116,6 +116,8 @@ final class ReadJob {
         case ANSWERED -> new ReplicaReply(id, Verdict.DONE, answer.toBytes());
         case BEHIND -> ReplicaReply.refusal(id, Verdict.LATER, "this replica is behind");
         case SUPERSEDED -> ReplicaReply.refusal(id, Verdict.NEVER, "the shard is in a later epoch");
+        case NO_VIEW ->
+            ReplicaReply.refusal(id, Verdict.NO_VIEW, "no replica still has the view of the cut");
       };
     } catch (Malformed e) {
       return ReplicaService.invalid(id, e);

@@ -47,7 +47,12 @@ public final class ReplicaPurge {
     if (!compacting.getAndSet(true)) {
       background.execute(() -> compact(machine, shard, mark));
     }
-    return new PurgeProgress("is rewriting its tables", members, 0);
+    return new PurgeProgress(
+        machine.hasViews()
+            ? "is waiting for a backup to end, or rewriting its tables"
+            : "is rewriting its tables",
+        members,
+        0);
   }
 
   private void compact(TableMachine machine, int shard, long mark) {

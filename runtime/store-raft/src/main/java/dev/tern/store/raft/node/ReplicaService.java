@@ -8,6 +8,7 @@ import dev.tern.core.port.Loop;
 import dev.tern.core.port.Peer;
 import dev.tern.core.store.LogVector;
 import dev.tern.store.raft.group.ReplicaResult;
+import dev.tern.store.raft.machine.CutEntries;
 import dev.tern.store.raft.machine.RegionRules;
 import dev.tern.store.raft.machine.StandbyEntries;
 import dev.tern.store.raft.machine.TableMachine;
@@ -94,8 +95,11 @@ public final class ReplicaService {
     }
     switch (request.action()) {
       case PROPOSE, PROPOSE_UNHURRIED -> {
+        boolean ofCut = CutEntries.isStep(request.body());
         try {
-          group.rules().validate(new Input(request.body()));
+          if (!ofCut) {
+            group.rules().validate(new Input(request.body()));
+          }
         } catch (Malformed e) {
           respond.accept(invalid(id, e));
           return;
@@ -106,7 +110,8 @@ public final class ReplicaService {
               return new ReplicaReply(id, Verdict.DONE, result);
             };
         boolean unhurried = request.action() == Action.PROPOSE_UNHURRIED;
-        group.replica().propose(request.body(), unhurried, replying(group, id, done, respond));
+        byte[] entry = ofCut ? request.body() : machine.toLog(request.body());
+        group.replica().propose(entry, unhurried, replying(group, id, done, respond));
       }
       // The machine is the one from before the barrier: one that was opened since may be behind it.
       case CHECK -> {

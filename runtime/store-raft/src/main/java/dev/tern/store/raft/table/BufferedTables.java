@@ -1,5 +1,6 @@
 package dev.tern.store.raft.table;
 
+import dev.tern.api.View;
 import dev.tern.api.spi.Input;
 import dev.tern.core.Check;
 import dev.tern.core.store.Commit.Operation;
@@ -21,6 +22,7 @@ import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 
@@ -31,6 +33,9 @@ import org.rocksdb.RocksDBException;
  *
  * <p>A writer waits only if the new overlay fills before the frozen one is folded. It sees its own
  * writes at once. A fold that fails leaves its overlay frozen, and the next to need it tries again.
+ *
+ * <p>A view freezes the overlay early, behind any that is being folded, and is ready after its
+ * fold.
  */
 public final class BufferedTables implements Tables {
   /**
@@ -38,7 +43,41 @@ public final class BufferedTables implements Tables {
    * append would be seen twice: frozen, and folded.
    */
   private record Layers(
-      Memtable open, Memtable frozen, RocksDatabase.View base, KeyFamilyIndex census) {}
+      Memtable open, List<Frozen> frozen, RocksDatabase.View base, KeyFamilyIndex census) {
+    /** The change that the frozen overlays make to a key, over its value in the base. */
+    byte @Nullable [] over(int shard, byte[] key, byte @Nullable [] beneath) {
+      byte[] value = beneath;
+      for (Frozen each : frozen.reversed()) {
+        value = KeyChange.over(each.rows.get(shard, key), value);
+      }
+      return value;
+    }
+
+    /** What has been written since the overlay that is being folded. */
+    long waitingBytes() {
+      long bytes = open.bytes();
+      for (int i = 0; i < frozen.size() - 1; i++) {
+        bytes += frozen.get(i).rows.bytes();
+      }
+      return bytes;
+    }
+  }
+
+  /** An overlay that waits for its fold, with the view of that moment if one was asked for. */
+  private static final class Frozen {
+    final Memtable rows;
+    final List<Entry> progress;
+    final long spanNanos;
+    final @Nullable RocksView view;
+    boolean tried;
+
+    Frozen(Memtable rows, List<Entry> progress, long spanNanos, @Nullable RocksView view) {
+      this.rows = rows;
+      this.progress = progress;
+      this.spanNanos = spanNanos;
+      this.view = view;
+    }
+  }
 
   /** A key of the system shard that a base lacks. A base never changes. */
   private record Miss(RocksDatabase.View base, byte[] key) {}
@@ -56,9 +95,8 @@ public final class BufferedTables implements Tables {
   private final long overlayBytes;
   private final KeyFamilyIndex.Demand demand = new KeyFamilyIndex.Demand();
   private final SlabPool slabs = new SlabPool();
-  private final Memtable empty = new Memtable(slabs);
 
-  private final MemtablePrefetch prefetch = new MemtablePrefetch(empty);
+  private final MemtablePrefetch prefetch = new MemtablePrefetch(new Memtable(slabs));
 
   /** Held for an entry, so that overlays are frozen between entries. */
   private final Lock writing = new ReentrantLock();
@@ -69,10 +107,11 @@ public final class BufferedTables implements Tables {
   /** Shared by readers, and taken whole to let go of a frozen overlay and its base. */
   private final ReadWriteLock reading = new ReentrantReadWriteLock();
 
+  /** Changed only under this object's monitor, by the writer and by a fold. */
   private volatile Layers layers;
+
   private volatile @Nullable Miss lastMiss;
   private long openedNanos = System.nanoTime();
-  private List<Entry> frozenProgress = List.of();
 
   /** Set once half an entry is in the open overlay, which must then never be folded. */
   private volatile boolean halfApplied;
@@ -92,7 +131,7 @@ public final class BufferedTables implements Tables {
     // A little different on each replica, so that they do not all fold at the same entry.
     overlayBytes = (long) (memoryBytes * ThreadLocalRandom.current().nextDouble(0.4, 0.5));
     Arrays.setAll(shardLocks, shard -> new ReentrantLock());
-    layers = new Layers(new Memtable(slabs), empty, database.pin(), KeyFamilyIndex.NONE);
+    layers = new Layers(new Memtable(slabs), List.of(), database.pin(), KeyFamilyIndex.NONE);
     try {
       progress = new AppliedState(database);
     } catch (IOException e) {
@@ -111,11 +150,12 @@ public final class BufferedTables implements Tables {
     writing.lock();
     try {
       requireWholeEntries();
-      if (layers.open().bytes() >= overlayBytes) {
+      long waitingBytes = layers.waitingBytes();
+      if (waitingBytes >= overlayBytes) {
         retryFailedFold();
         awaitFold();
-        freeze();
-      } else if (layers.open().bytes() >= overlayBytes * 2 / 3 && !foldUrgent) {
+        freeze(null);
+      } else if (waitingBytes >= overlayBytes * 2 / 3 && !foldUrgent) {
         foldUrgent = true;
       }
       OverlayWriter writer = new OverlayWriter(layers.open());
@@ -154,12 +194,20 @@ public final class BufferedTables implements Tables {
       if (!KeyChange.showsThrough(newer)) {
         return KeyChange.over(newer, null);
       }
-      KeyChange older = seen.frozen().get(shard, key);
-      byte[] base = KeyChange.showsThrough(older) ? getBeneath(seen.base(), shard, key) : null;
-      return KeyChange.over(newer, KeyChange.over(older, base));
+      return KeyChange.over(newer, getBelowOpen(seen, 0, shard, key));
     } finally {
       reading.readLock().unlock();
     }
+  }
+
+  private byte @Nullable [] getBelowOpen(Layers seen, int depth, int shard, byte[] key)
+      throws IOException {
+    if (depth == seen.frozen().size()) {
+      return getBeneath(seen.base(), shard, key);
+    }
+    KeyChange change = seen.frozen().get(depth).rows.get(shard, key);
+    return KeyChange.over(
+        change, KeyChange.showsThrough(change) ? getBelowOpen(seen, depth + 1, shard, key) : null);
   }
 
   /** Each entry asks for a row of the system shard that most groups never have. */
@@ -194,7 +242,7 @@ public final class BufferedTables implements Tables {
     try (RocksDatabase.Cursor base = database.scan(seen.base(), shard, from, to)) {
       NavigableMap<byte[], KeyChange> newer = copyPage(seen.open(), shard, from, to, maxBytes);
       NavigableSet<byte[]> changed = new TreeSet<>(newer.navigableKeySet());
-      changed.addAll(seen.frozen().keys(shard, from, to));
+      seen.frozen().forEach(it -> changed.addAll(it.rows.keys(shard, from, to)));
       PageBuilder page = new PageBuilder(maxBytes);
       byte[] stored = base.key();
       while (!page.full() && (stored != null || !changed.isEmpty())) {
@@ -207,8 +255,7 @@ public final class BufferedTables implements Tables {
           value = base.take();
           stored = base.key();
         }
-        value =
-            KeyChange.over(newer.get(key), KeyChange.over(seen.frozen().get(shard, key), value));
+        value = KeyChange.over(newer.get(key), seen.over(shard, key, value));
         if (value != null) {
           page.add(key, value);
         }
@@ -243,6 +290,18 @@ public final class BufferedTables implements Tables {
   }
 
   @Override
+  public View pin() {
+    writing.lock();
+    try {
+      RocksView view = new RocksView(database, progress);
+      freeze(view);
+      return view;
+    } finally {
+      writing.unlock();
+    }
+  }
+
+  @Override
   public void checkpoint(Path folder) throws IOException {
     flush();
     database.checkpoint(folder);
@@ -257,7 +316,7 @@ public final class BufferedTables implements Tables {
       // A fold that began since the wait has all that was applied before it.
       if (fold.isDone()) {
         awaitFold();
-        freeze();
+        freeze(null);
       }
     } finally {
       writing.unlock();
@@ -318,65 +377,77 @@ public final class BufferedTables implements Tables {
     writing.lock();
     try {
       if (fold.isDone() && fold.join() != null) {
-        startFold(0, true);
+        startFold();
       }
     } finally {
       writing.unlock();
     }
   }
 
-  private void freeze() {
-    Check.that(layers.frozen().equals(empty), "an overlay would be dropped before it is folded");
+  private void freeze(@Nullable RocksView view) {
     Check.that(!halfApplied, "half an entry would be folded");
-    layers = new Layers(new Memtable(slabs), layers.open(), layers.base(), layers.census());
-    frozenProgress = progress.rows();
     long filledInNanos = System.nanoTime() - openedNanos;
     openedNanos += filledInNanos;
+    Memtable rows = layers.open();
+    long spanNanos = Math.min(filledInNanos / 2, rows.bytes() * FOLD_NANOS_A_BYTE);
+    Frozen newest = new Frozen(rows, progress.rows(), spanNanos, view);
+    synchronized (this) {
+      List<Frozen> frozen = Stream.concat(Stream.of(newest), layers.frozen().stream()).toList();
+      layers = new Layers(new Memtable(slabs), frozen, layers.base(), layers.census());
+    }
     foldUrgent = false;
-    startFold(Math.min(filledInNanos / 2, layers.frozen().bytes() * FOLD_NANOS_A_BYTE), false);
+    startFold();
   }
 
-  private void startFold(long spanNanos, boolean again) {
-    Layers from = layers;
-    List<Entry> progressRows = frozenProgress;
+  private void startFold() {
     fold =
-        CompletableFuture.supplyAsync(
-            () ->
-                fold(
-                    from,
-                    progressRows,
-                    new WriteThrottle(spanNanos, () -> foldUrgent || closing),
-                    again),
+        fold.thenApplyAsync(
+            _ -> foldAll(),
             task -> Thread.ofPlatform().daemon().name("tern-store-fold").start(task));
   }
 
-  private @Nullable IOException fold(
-      Layers from, List<Entry> progressRows, WriteThrottle trickle, boolean again) {
-    // What a failed attempt did to the database is not known, so the census starts afresh.
-    KeyFamilyIndex census = (again ? KeyFamilyIndex.NONE : from.census()).copy();
+  private @Nullable IOException foldAll() {
     try {
-      // It may have failed after its run was added, and a second would double every append.
-      if (!again || !AppliedState.isStored(progressRows, database)) {
-        database.ingest(
-            rows -> writeRun(from.frozen(), progressRows, census.noting(rows), trickle));
+      while (!layers.frozen().isEmpty()) {
+        foldOldest(layers);
       }
-      Check.that(AppliedState.isStored(progressRows, database), "a fold did not store its index");
-      census.widen(demand, database);
+      return null;
     } catch (IOException e) {
       return e;
     } catch (RuntimeException e) {
       return new IOException("a fold failed", e);
     }
-    Layers folded = new Layers(from.open(), empty, database.pin(), census);
+  }
+
+  private void foldOldest(Layers from) throws IOException {
+    Frozen oldest = from.frozen().getLast();
+    boolean again = oldest.tried;
+    oldest.tried = true;
+    WriteThrottle trickle =
+        new WriteThrottle(again ? 0 : oldest.spanNanos, () -> foldUrgent || closing);
+    // What a failed attempt did to the database is not known, so the census starts afresh.
+    KeyFamilyIndex census = (again ? KeyFamilyIndex.NONE : from.census()).copy();
+    // It may have failed after its run was added, and a second would double every append.
+    if (!again || !AppliedState.isStored(oldest.progress, database)) {
+      database.ingest(rows -> writeRun(oldest.rows, oldest.progress, census.noting(rows), trickle));
+    }
+    Check.that(AppliedState.isStored(oldest.progress, database), "a fold did not store its index");
+    census.widen(demand, database);
+    if (oldest.view != null) {
+      oldest.view.pinNow();
+    }
+    RocksDatabase.View base = database.pin();
     reading.writeLock().lock();
     try {
-      layers = folded;
+      synchronized (this) {
+        List<Frozen> left = layers.frozen().subList(0, layers.frozen().size() - 1);
+        layers = new Layers(layers.open(), List.copyOf(left), base, census);
+      }
     } finally {
       reading.writeLock().unlock();
     }
     database.release(from.base());
-    from.frozen().release();
-    return null;
+    oldest.rows.release();
   }
 
   private void writeRun(
@@ -410,9 +481,12 @@ public final class BufferedTables implements Tables {
     }
     try {
       byte[] row = RocksDatabase.rowKey(shard, key);
-      if (layers.frozen().holds(shard, key)) {
-        return false;
-      } else if (layers.census().covers(row)) {
+      for (Frozen frozen : layers.frozen()) {
+        if (frozen.rows.holds(shard, key)) {
+          return false;
+        }
+      }
+      if (layers.census().covers(row)) {
         return !layers.census().holds(row);
       }
       demand.add(row);

@@ -1,5 +1,6 @@
 package dev.tern.store.raft.table;
 
+import dev.tern.api.View;
 import dev.tern.core.store.Commit.Operation;
 import dev.tern.core.store.Store.Entry;
 import dev.tern.core.store.Store.Page;
@@ -64,13 +65,14 @@ public final class DirectTables implements Tables {
 
   @Override
   public Page scan(int shard, byte[] from, byte[] to, int maxBytes) throws IOException {
-    PageBuilder page = new PageBuilder(maxBytes);
-    try (RocksDatabase.Cursor cursor = database.scan(database.latest(), shard, from, to)) {
-      for (byte[] key = cursor.key(); key != null && !page.full(); key = cursor.key()) {
-        page.add(key, cursor.take());
-      }
-    }
-    return page.build();
+    return database.page(database.latest(), shard, from, to, maxBytes);
+  }
+
+  @Override
+  public View pin() {
+    RocksView view = new RocksView(database, progress);
+    view.pinNow();
+    return view;
   }
 
   @Override
@@ -111,6 +113,8 @@ public final class DirectTables implements Tables {
     @Override
     public void fence(int fenced, ShardState state) {
       put(AppliedState.stateRow(fenced, state));
+      // A private row may have been written to the shard under its old state.
+      advances.removeIf(it -> it.shard() == fenced);
       progress.publish(fenced, state);
     }
 

@@ -1,6 +1,7 @@
 package dev.tern.store.raft.table;
 
 import dev.tern.core.store.Commit.Operation;
+import dev.tern.core.store.Store;
 import dev.tern.store.raft.group.CorruptData;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -211,6 +212,13 @@ final class RocksDatabase implements AutoCloseable {
     return new View(rocks.getSnapshot());
   }
 
+  /** The same, for a reading of everything, which must not empty the cache. */
+  View pinUncached() {
+    View view = pin();
+    view.options.setFillCache(false);
+    return view;
+  }
+
   void release(View view) {
     view.options.close();
     rocks.releaseSnapshot(view.snapshot);
@@ -244,6 +252,16 @@ final class RocksDatabase implements AutoCloseable {
 
   Cursor scan(View view, int shard, byte[] from, byte[] to) {
     return new Cursor(view, rowKey(shard, from), rowKey(shard, to));
+  }
+
+  Store.Page page(View view, int shard, byte[] from, byte[] to, int maxBytes) throws IOException {
+    PageBuilder page = new PageBuilder(maxBytes);
+    try (Cursor cursor = scan(view, shard, from, to)) {
+      for (byte[] key = cursor.key(); key != null && !page.full(); key = cursor.key()) {
+        page.add(key, cursor.take());
+      }
+    }
+    return page.build();
   }
 
   void write(WriteBatch batch) throws RocksDBException {

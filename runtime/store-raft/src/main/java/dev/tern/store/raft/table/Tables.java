@@ -45,6 +45,19 @@ public interface Tables extends AutoCloseable {
     default void endBatch() {}
   }
 
+  /** The tables as they were between two entries. No call may overlap {@link #close}. */
+  interface View extends AutoCloseable {
+    /** Until it is, nothing can be scanned. It does not block. */
+    boolean isReady();
+
+    ShardState state(int shard);
+
+    Page scan(int shard, byte[] from, byte[] to, int maxBytes) throws IOException;
+
+    @Override
+    void close();
+  }
+
   long appliedIndex();
 
   /** Makes the changes, which survive a crash together with the index or not at all. */
@@ -56,6 +69,12 @@ public interface Tables extends AutoCloseable {
   byte @Nullable [] get(int shard, byte[] key) throws IOException;
 
   Page scan(int shard, byte[] from, byte[] to, int maxBytes) throws IOException;
+
+  /**
+   * For the writer, between two entries. It waits for no disk. The view keeps replaced rows on the
+   * disk until it is closed, which must be before the tables are.
+   */
+  View pin();
 
   /** Saves all that has been applied to a new folder, while writes go on. */
   void checkpoint(Path folder) throws IOException;

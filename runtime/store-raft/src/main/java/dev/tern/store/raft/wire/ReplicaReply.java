@@ -14,7 +14,9 @@ public record ReplicaReply(long id, Verdict verdict, byte[] body) {
     /** This replica is behind or busy. */
     LATER,
     /** The request is wrong or outdated, and no replica would take it. */
-    NEVER
+    NEVER,
+    /** This replica has no view of the cut, though another may. */
+    NO_VIEW
   }
 
   private static final Verdict[] VERDICTS = Verdict.values();

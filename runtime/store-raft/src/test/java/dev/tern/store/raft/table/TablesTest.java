@@ -59,12 +59,7 @@ class TablesTest {
       for (int index = 1; index <= 20_000; index++) {
         Write write = new Write(Operation.values()[random.nextInt(3)], key(random), value(random));
         apply(tables, index, write);
-        switch (write.operation()) {
-          case PUT -> model.put(write.key(), write.value());
-          case APPEND -> model.merge(write.key(), write.value(), String::concat);
-          case DELETE -> model.remove(write.key());
-          case PUT_STAGED -> throw new AssertionError("not drawn");
-        }
+        change(model, write);
         String key = key(random);
         assertThat(get(tables, key)).isEqualTo(model.get(key));
         if (index % 50 == 0) {
@@ -236,6 +231,72 @@ class TablesTest {
         Files.write(sorted, content);
         assertThatThrownBy(() -> SortedFiles.verify(sorted)).isInstanceOf(CorruptData.class);
       }
+    }
+  }
+
+  /** Views come closer together than folds, so that several overlays are frozen at once. */
+  @ParameterizedTest
+  @EnumSource
+  void aViewShowsItsMomentWhateverIsWrittenOrCompactedAfterIt(WritePath path) throws IOException {
+    record Pinned(Tables.View view, long index, Map<String, String> rows) {}
+    Random random = new Random(3);
+    TreeMap<String, String> model = new TreeMap<>();
+    List<Pinned> views = new ArrayList<>();
+    try (Tables tables = open(path, "live")) {
+      for (int index = 1; index <= 3000; index++) {
+        Write write =
+            new Write(
+                Operation.values()[random.nextInt(3)], "k" + random.nextInt(40), value(random));
+        apply(tables, index, write);
+        change(model, write);
+        if (index % 500 < 40 && index % 8 == 0) {
+          views.add(new Pinned(tables.pin(), index, new TreeMap<>(model)));
+        }
+        assertThat(get(tables, write.key())).isEqualTo(model.get(write.key()));
+        assertThat(scanAll(tables, "", "z", 4000)).containsExactlyElementsOf(model.entrySet());
+      }
+      tables.compact(SHARD);
+
+      for (Pinned pinned : views) {
+        try (Tables.View view = pinned.view()) {
+          assertThat(view.state(SHARD).sequence()).isEqualTo(pinned.index());
+          assertThat(view.scan(SHARD, bytes(""), bytes("z"), Integer.MAX_VALUE).entries())
+              .map(it -> Map.entry(text(it.key()), text(it.value())))
+              .containsExactlyElementsOf(pinned.rows().entrySet());
+        }
+      }
+    }
+  }
+
+  @Test
+  void aViewHoldsNoWriteUpWhileTheDiskIsInTrouble() throws IOException {
+    try (Tables tables = open(WritePath.FOLDED, "live")) {
+      Path obstacle = Files.createDirectories(folder.resolve("fold-3.sst").resolve("in the way"));
+      apply(tables, 1, new Write(Operation.APPEND, "log", "a"));
+      try (Tables.View first = tables.pin()) {
+        apply(tables, 2, new Write(Operation.APPEND, "log", "b"));
+        tables.pin().close();
+        apply(tables, 3, new Write(Operation.APPEND, "log", "c"));
+        assertThatThrownBy(tables::flush).isInstanceOf(IOException.class);
+        assertThat(first.isReady()).isFalse();
+
+        Files.delete(obstacle);
+        tables.flush();
+
+        assertThat(get(tables, "log")).isEqualTo("abc");
+        assertThat(first.scan(SHARD, bytes(""), bytes("z"), 100).entries())
+            .map(it -> text(it.value()))
+            .containsExactly("a");
+      }
+    }
+  }
+
+  private static void change(Map<String, String> model, Write write) {
+    switch (write.operation()) {
+      case PUT -> model.put(write.key(), write.value());
+      case APPEND -> model.merge(write.key(), write.value(), String::concat);
+      case DELETE -> model.remove(write.key());
+      case PUT_STAGED -> throw new AssertionError("not drawn");
     }
   }
 
