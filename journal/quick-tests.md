@@ -47,6 +47,36 @@ which is 90 minutes on two cores. **It has not been run whole on two, and may no
 ends at its first failure. The median patch took 30 s with seven at once on eight busy cores. The two changes were not timed apart. [T4](bugs/T4-planted-bugs-that-nothing-catches.md) has what the run found.
 The 109 patches that name no test still need seeds, at about 2 CPU-seconds each, until one fails.
 
+## From 27 minutes towards 15
+
+The suite had grown to 27 minutes. All figures here are from a machine under a load of 70 to 280, whose host took up to 44% of its time, so we steered by CPU-seconds. Each is one run.
+
+| change | before | after |
+| --- | --- | --- |
+| The 491 planted bugs compile in one JVM | 715 s, two at a time | 39 s, and under 90 CPU-seconds |
+| An idle coordinator drafts only what it changes, and a heartbeat does not walk every shard | 6 cases of `HeldAttemptTest` had not ended after 75 CPU-seconds | 33 CPU-seconds with the next row; the profile has 2,066 samples for over 5,754 |
+| Simulations inline less, as nodes do | 137 CPU-seconds for 12 seeds, with a profiler | 99, with compact headers too, which were not kept. The seeds' own thread took 59 and 56 |
+| `PlantedBugTest` first tries the seed that last caught each bug | 720 CPU-seconds for seven of its cases | 71 s for all eleven |
+| A build without the lint has no optimizing compiler | 158 CPU-seconds without the tests | 94 with them |
+| The lint runs beside the tests, on a copy | about 130 s before any test | the quick build alone, and about 300 more CPU-seconds in all |
+| The launcher builds beside Maven | the quick audit waited for it, with 20 cores | no wait |
+| Real time has a lane for every 2 cores while half their time is idle | one for every 4 | see below |
+| A class in real time of over 150 s is split by method | `EmptyDisksIT` was a floor of 487 s | four parts |
+
+**The wrong guess** was that long simulated waits need a shorter retention, as a setting for tests. The profile showed that 89% of an idle minute was the membership's tick.
+Ten times a second the coordinator copied all 1,024 owners into a draft, and looked each up in a set, to find that none was an orphan. So the code was mended, and the tests still wait their real 55 minutes.
+Twelve seeds have the same digests before and after. Seeds with faults gain only 7%: a fifth of their time is the witnesses' gossip as 1,024 shards open, and a tenth is `Membership.hosts`.
+
+A hint of `PlantedBugTest` goes stale with a change to a protocol, and its case then costs what it did. `NO_FENCE` is the dear one, with 159 seeds. In two seeds of five it breaks `Progress` first, which hides what its case asks for.
+
+| not kept | why |
+| --- | --- |
+| The lone tests on 8 reserved cores, beside other clusters | It would gain about 130 s. But the audit [has failed](bugs/T2001-tests-that-failed-in-an-overloaded-run.md) when the host took time, which it does more as the machine fills. And it excuses a late answer unless a quarter of its cores are idle, so fewer cores would loosen it. |
+| A fixed lane for every 2 cores | Tried once, on a machine that others also used. The load reached 205, and no class had ended after six minutes. So lanes are added only while there is idle time, and a busy machine gets what it had. |
+| No optimizing compiler for the lint | 480 CPU-seconds, against about 310. Error Prone runs long enough to pay for it. |
+| Splitting `OldDataIT` | Two cases with the same old disks would want the same ports. |
+| Cheaper starts of nodes | A node takes 11 CPU-seconds to become ready: 4 in its compilers, 2 in its main thread and 1.5 in its rehearsals. An AOT cache could save about a fifth, and would need training in each run. |
+
 ## A trap
 
 Failsafe 3.6.1 ignores `-DskipTests`, so a build for lint alone ran every process test. The root POM now passes the property on.
