@@ -81,6 +81,7 @@ public final class Restore {
   private @Nullable Function<String, RegionFence> fenceOf;
   private @Nullable BiFunction<BackupFolder, Long, ErasureList> listOf;
   private boolean acceptsLoss;
+  private boolean ignoresDates;
   private boolean needsList;
   private boolean rehearsal;
 
@@ -127,6 +128,12 @@ public final class Restore {
   public Restore heeding(BiFunction<BackupFolder, Long, ErasureList> lists, boolean required) {
     listOf = lists;
     needsList = required;
+    return this;
+  }
+
+  /** An operator's word that the backups are in order, whatever the clocks said. */
+  public Restore ignoringDates() {
+    ignoresDates = true;
     return this;
   }
 
@@ -192,6 +199,9 @@ public final class Restore {
     List<Source> given = givenIn(topology);
     RestoreChecks checks = new RestoreChecks(joined, given);
     checks.requireFit(cluster);
+    if (!ignoresDates) {
+      checks.requireDatedInOrder();
+    }
     Topology.Region taker = LostRegions.member(joined, heir);
     if (taker.standing() != Topology.Standing.ACTIVE) {
       throw new RecoveryFailed(heir + " is leaving. Name another heir.");

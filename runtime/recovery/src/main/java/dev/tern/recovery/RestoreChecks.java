@@ -57,18 +57,18 @@ final class RestoreChecks {
   }
 
   /** The clocks decide only whether the operator is asked. */
-  private Stream<String> misordered() {
-    return given.stream()
-        .flatMap(
-            newer ->
-                given.stream()
-                    .filter(it -> it.rank() < newer.rank())
-                    .filter(it -> overlap(it.manifest(), newer.manifest()))
-                    .filter(it -> it.manifest().startedAt().isAfter(newer.manifest().startedAt()))
-                    .map(
-                        it ->
-                            "%s is named as newer than %s, but is dated before it. Unless a clock was wrong, name them in the other order."
-                                .formatted(newer.folder().path(), it.folder().path())));
+  void requireDatedInOrder() {
+    for (Source newer : given) {
+      for (Source older : given) {
+        if (older.rank() < newer.rank()
+            && overlap(older.manifest(), newer.manifest())
+            && older.manifest().startedAt().isAfter(newer.manifest().startedAt())) {
+          throw new RecoveryFailed(
+              "%s is named as newer than %s, but is dated before it. Nothing was changed. Name them in the other order, or if a clock was wrong, give --ignore-dates."
+                  .formatted(newer.folder().path(), older.folder().path()));
+        }
+      }
+    }
   }
 
   /**
@@ -112,7 +112,6 @@ final class RestoreChecks {
   /** One word accepts them all, so one refusal names them all. */
   void requireNoLoss(Instant now, List<String> others) {
     List<String> losses = new ArrayList<>(others);
-    misordered().forEach(losses::add);
     if (topology.awaitsDirectory() && mayLackLetters(backups.used())) {
       losses.add(
           "These backups hold different regions at different times, so a letter that passed between them would be lost. If the old regions can still run, back them all up in one command, and give only that backup.");

@@ -37,7 +37,7 @@ final class BackupOrderTest {
     Merchants next = Merchants.open(new Drill(2, "tern-2", 3, "west"));
     assertThatThrownBy(() -> next.drill().restore("west", earlier, later))
         .hasMessageContaining("is dated before it");
-    next.drill().acceptsLoss = true;
+    next.drill().choices = Restore::ignoringDates;
     next.drill().restore("west", earlier, later);
     next.drill().world.runForMs(10_000);
 
@@ -57,7 +57,7 @@ final class BackupOrderTest {
     market.confirm(deal(2, 100, "cy", "bo"));
     market.lose("south");
 
-    drill.acceptsLoss = true;
+    drill.choices = Restore::ignoringDates;
     drill.restore("west", earlier, later);
 
     assertThat(drill.call("west", tooDear).getFirst()).isInstanceOf(Answer.Rejected.class);

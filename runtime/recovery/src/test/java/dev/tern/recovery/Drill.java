@@ -90,7 +90,7 @@ final class Drill {
   /** While this is set, no claim reaches the directory. */
   boolean claimsVanish;
 
-  /** While this is set, a restore into this cluster takes separate backups. */
+  /** While this is set, a restore into this cluster takes separate backups, of any dates. */
   boolean acceptsLoss;
 
   /** What else the operator chooses for each restore. */
@@ -339,7 +339,8 @@ final class Drill {
             .map(Topology.Region::name)
             .collect(toSet());
     Restore restore = new Restore(envoy, name, sources, heir, sources.isEmpty() ? all : givenUp);
-    return choices.apply(acceptsLoss ? restore.acceptingLoss() : restore).run(restoreProgress::add);
+    Restore chosen = acceptsLoss ? restore.acceptingLoss().ignoringDates() : restore;
+    return choices.apply(chosen).run(restoreProgress::add);
   }
 
   Restore.Tally restore(String heir, BackupFolder... backups) {

@@ -258,8 +258,8 @@ final class OneLifeTest {
     BackupFolder later = drill.backUp(folder.resolve("later"), "west");
     loseWest();
     assertThatThrownBy(() -> drill.restore("east", earlier, later))
-        .hasMessageContaining("Unless a clock was wrong");
-    drill.acceptsLoss = true;
+        .hasMessageContaining("--ignore-dates");
+    drill.choices = Restore::ignoringDates;
     drill.restore("east", earlier, later);
 
     assertOneLife(drill, "bo", List.of(1L, 2L), "south", "east");

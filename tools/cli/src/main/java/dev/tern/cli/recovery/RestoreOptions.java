@@ -17,6 +17,11 @@ public final class RestoreOptions {
   List<Path> newer = new ArrayList<>();
 
   @Option(
+      names = "--ignore-dates",
+      description = "The backups are in order, though a wrong clock has dated them otherwise.")
+  boolean ignoresDates;
+
+  @Option(
       names = "--rehearsal",
       description =
           "The old cluster goes on. What the new one erases then counts for no other's restore.")
@@ -42,7 +47,8 @@ public final class RestoreOptions {
   }
 
   Restore applyTo(Restore restore) {
-    return (rehearsal ? restore.asRehearsal() : restore)
+    Restore ordered = ignoresDates ? restore.ignoringDates() : restore;
+    return (rehearsal ? ordered.asRehearsal() : ordered)
         .heeding(erasures::listFor, !withoutErasures);
   }
 }

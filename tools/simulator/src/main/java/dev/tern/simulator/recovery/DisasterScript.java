@@ -418,6 +418,7 @@ final class DisasterScript {
             envoy ->
                 new Restore(envoy, deployment.name, sources, heir.name(), givenUp)
                     .acceptingLoss()
+                    .ignoringDates()
                     .run(_ -> {})));
     return heir;
   }

@@ -18,7 +18,6 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -122,9 +121,9 @@ public final class MixedSimulation {
         sites,
         sites.any(machines()),
         envoy -> Backup.take(envoy, "tern", List.of(), folder, _ -> {}));
-    backups.add(Restore.Source.verified(folder));
     backups.addAll(oldSites);
     oldSites.clear();
+    backups.add(Restore.Source.verified(folder));
     backedUp = audited;
   }
 
@@ -196,11 +195,7 @@ public final class MixedSimulation {
   private void restore(StandbyCluster in, String cluster) {
     // An old site's disks are of no known age, and may be named before or after any other.
     List<Restore.Source> disks = backups.stream().filter(it -> it.manifest().stopped()).toList();
-    List<Restore.Source> others =
-        backups.stream()
-            .filter(it -> !disks.contains(it))
-            .sorted(Comparator.comparing(it -> it.manifest().startedAt()))
-            .toList();
+    List<Restore.Source> others = backups.stream().filter(it -> !disks.contains(it)).toList();
     List<Restore.Source> sources =
         world.chance(0.5)
             ? Restore.inOrder(disks, others)
@@ -209,7 +204,10 @@ public final class MixedSimulation {
     command(
         in,
         heir,
-        envoy -> new Restore(envoy, cluster, sources, heir.name(), Set.of()).run(this::note));
+        envoy ->
+            new Restore(envoy, cluster, sources, heir.name(), Set.of())
+                .ignoringDates()
+                .run(this::note));
     audited = backedUp;
   }
 
