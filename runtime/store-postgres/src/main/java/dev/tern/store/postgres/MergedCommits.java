@@ -1,5 +1,6 @@
 package dev.tern.store.postgres;
 
+import java.sql.Statement;
 import dev.tern.core.Check;
 import dev.tern.core.store.Commit;
 import dev.tern.core.store.Commit.Operation;
@@ -128,6 +129,7 @@ final class MergedCommits {
         if (requests.size() > 1) {
           serve(connection, List.of(request));
         } else {
+          requireWritable(connection);
           request.failForGood("PostgreSQL failed: " + e.getMessage());
         }
       }
@@ -154,6 +156,16 @@ final class MergedCommits {
     return failure.getSQLState() instanceof String state
         && Stream.of("22", "23", "54").anyMatch(state::startsWith)
         && !state.equals("22012");
+  }
+
+  /**
+   * A key that is too long for the index has the same code as a database that hands out no more
+   * transaction ids until it is vacuumed. The latter also refuses a write that has no data.
+   */
+  private static void requireWritable(Connection connection) throws SQLException {
+    try (Statement probe = connection.createStatement()) {
+      probe.execute("UPDATE shards SET epoch = epoch WHERE shard = 0");
+    }
   }
 
   private void bind(PreparedStatement call) throws SQLException {

@@ -190,6 +190,25 @@ class PostgresStoreIT extends StoreContract {
     }
   }
 
+  /** A trigger stands in for the stop before a wraparound, which has the code of a limit too. */
+  @Test
+  void aDatabaseThatTakesNoWriteUntilItIsVacuumedFailsNoCommitForGood() throws SQLException {
+    try (PostgresStore store = open(server, "wrapped")) {
+      fence(store).join();
+      server.execute(
+          """
+          CREATE FUNCTION wrapped.refuse() RETURNS trigger LANGUAGE plpgsql
+            AS 'BEGIN RAISE ''no more ids'' USING ERRCODE = ''54000''; END';
+          CREATE TRIGGER refuse BEFORE UPDATE ON wrapped.shards
+            FOR EACH ROW EXECUTE FUNCTION wrapped.refuse()""");
+      assertThat(commit(store, 1).join())
+          .isInstanceOfSatisfying(Result.Failed.class, it -> assertThat(it.forGood()).isFalse());
+
+      server.execute("DROP TRIGGER refuse ON wrapped.shards");
+      Patience.until("the repeat", () -> commit(store, 1).join(), Result.Ok.class::isInstance);
+    }
+  }
+
   @Test
   void aLargeCommitIsGivenTimeToArrive() throws SQLException {
     try (PostgresStore store = open(server, "slow")) {
