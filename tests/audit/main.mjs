@@ -43,6 +43,7 @@ function withJoiner(regions, name, basePort) {
 
 /** Loses one region and restores it to an heir; then loses everything, and founds a new cluster. */
 async function rehearseDisasters(folder, cluster, lost, shape) {
+  await cluster.tern('standby', 'off'); // A region that can be promoted cannot be declared lost.
   await cluster.kill(...cluster.names(lost));
   await cluster.tern('lose', lost, '--accept-data-loss');
   await cluster.tern('restore', '--heir', cluster.regions()[0].name, '--from', cluster.backupFolder);

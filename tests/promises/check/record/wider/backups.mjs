@@ -68,6 +68,7 @@ export const lost = {
     const undone = await keyedUpdates(stage, region, ["Ledger", "Board", "Ledger", "Board"]);
     await wait(3);
 
+    await cluster.tern("standby", "off"); // A region that can be promoted cannot be declared lost.
     const nodes = region.nodes.map((node) => node.name);
     const loss = await faults.begin("loss", { nodes }, () => Promise.all(nodes.map((node) => cluster.tern("fault", "wipe", node))));
     cluster.retire(region, heir);

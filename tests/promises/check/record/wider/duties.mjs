@@ -150,6 +150,7 @@ export const replaced = {
     await settleIn(stage, region, "Board", "replaced", 8);
     const backup = path.join(folder, "backup");
     await cluster.tern("backup", "--to", backup);
+    await cluster.tern("standby", "off"); // A region that can be promoted cannot be declared lost.
 
     const cut = await faults.cut(["oregon"]);
     const nodes = region.nodes.map((/** @type {{ name: string }} */ node) => node.name);

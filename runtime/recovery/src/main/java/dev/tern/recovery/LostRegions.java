@@ -14,10 +14,11 @@ public final class LostRegions {
 
   /**
    * Fences a region and declares it lost, which cannot be undone. Repeating it finishes what was
-   * interrupted, and otherwise changes nothing.
+   * interrupted, and otherwise changes nothing. A region that can be promoted is refused, since its
+   * standby is later than any backup.
    */
   public static CompletableFuture<Topology> declare(
-      RecoveryClient envoy, String name, RegionFence fence) {
+      RecoveryClient envoy, String name, RegionFence fence, StandbySites sites) {
     // A region must not be powered off only to find that the directory cannot record its loss.
     return RetryPolicy.retry(envoy.loop(), "read the topology", envoy::latest)
         .thenCompose(
@@ -40,9 +41,22 @@ public final class LostRegions {
                           throw answers(region);
                         }
                         requireOtherActive(topology, region);
+                        return Promotion.isPossible(envoy, sites, topology, region);
+                      })
+                  .thenCompose(
+                      possible -> {
+                        if (possible) {
+                          throw promoteInstead(topology, region);
+                        }
                         return fenceAndLose(envoy, fence, topology, region);
                       });
             });
+  }
+
+  /** The same, where every standby is known to be destroyed. */
+  public static CompletableFuture<Topology> declare(
+      RecoveryClient envoy, String name, RegionFence fence) {
+    return declare(envoy, name, fence, StandbySites.DESTROYED);
   }
 
   private static CompletableFuture<Topology> fenceAndLose(
@@ -65,6 +79,17 @@ public final class LostRegions {
     return new RecoveryFailed(
         region.name()
             + " answers, so it is not lost. Have it leave, which loses nothing, or else stop its nodes first.");
+  }
+
+  private static RecoveryFailed promoteInstead(Topology topology, Topology.Region region) {
+    Topology.Region site = topology.siteOf(region);
+    String promoted = site.runsAtHome() ? site.name() : region.name();
+    return new RecoveryFailed(
+        "%s has a whole standby in %s, which is later than any backup. Nothing was changed. Run 'tern promote %s' instead."
+            .formatted(
+                region.name(),
+                requireNonNull(topology.region(region.standby().region())).name(),
+                promoted));
   }
 
   private static List<Topology.Region> shun(Topology topology, Topology.Region fenced) {

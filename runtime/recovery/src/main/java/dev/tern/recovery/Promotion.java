@@ -96,6 +96,42 @@ public final class Promotion {
         .thenCompose(_ -> awaitServing(envoy, name));
   }
 
+  /**
+   * Whether the region's standby and spare are whole, and answer before a promotion would give up
+   * on them. It changes nothing.
+   */
+  static CompletableFuture<Boolean> isPossible(
+      RecoveryClient envoy, StandbySites sites, Topology topology, Topology.Region region) {
+    if (!isReady(region.standby()) || !hasHolder(topology, region)) {
+      return completedFuture(false);
+    }
+    Promotion rehearsal = new Promotion(envoy, null, sites, region);
+    return RetryPolicy.retry(
+            envoy.loop(),
+            "reach the standby",
+            () -> rehearsal.attempt(topology, StandbyTakeover::rehearse))
+        .thenApply(_ -> true)
+        .exceptionallyCompose(
+            failure ->
+                failure.getCause() instanceof RecoveryFailed
+                    ? completedFuture(false)
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  private static boolean isReady(Standby plan) {
+    return plan.phase() == Phase.READY || plan.phase() == Phase.PROMOTING;
+  }
+
+  /** One that is leaving, or has left, keeps its machines for as long as they are needed. */
+  private static boolean hasHolder(Topology topology, Topology.Region region) {
+    Topology.Region holder = holderOf(topology, region);
+    return !holder.standing().lost() && !holder.standby().retires(0);
+  }
+
+  private static Topology.Region holderOf(Topology topology, Topology.Region region) {
+    return requireNonNull(topology.region(region.standby().region()));
+  }
+
   private static CompletableFuture<List<Topology.Region>> toMove(
       RecoveryClient envoy, Topology topology, Topology.Region region) {
     List<Topology.Region> guests = topology.guestsOf(region.id());
@@ -266,7 +302,7 @@ public final class Promotion {
     if (replaced(topology)) {
       return topology;
     }
-    if (plan.phase() != Phase.READY && plan.phase() != Phase.PROMOTING) {
+    if (!isReady(plan)) {
       throw new RecoveryFailed(
           region.name()
               + " has no standby that is ready. Bring its nodes back, or use 'tern lose' and 'tern restore'.");
@@ -279,13 +315,11 @@ public final class Promotion {
     return topology.with(region.with(plan.in(Phase.PROMOTING)));
   }
 
-  /** One that is leaving, or has left, keeps its machines for as long as they are needed. */
   private static void requireHolder(Topology topology, Topology.Region region) {
-    Topology.Region holder = requireNonNull(topology.region(region.standby().region()));
-    if (holder.standing().lost() || holder.standby().retires(0)) {
+    if (!hasHolder(topology, region)) {
       throw new RecoveryFailed(
           "%s cannot be promoted: its standby is on the machines of %s, which have been given up. Use 'tern lose' and 'tern restore'."
-              .formatted(region.name(), holder.name()));
+              .formatted(region.name(), holderOf(topology, region).name()));
     }
   }
 

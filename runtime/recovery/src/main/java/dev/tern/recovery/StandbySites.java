@@ -9,6 +9,20 @@ import java.util.function.Consumer;
 
 /** Where other regions keep their copies of a region's store. */
 public interface StandbySites {
+  /** Sites that will never answer. */
+  StandbySites DESTROYED =
+      new StandbySites() {
+        @Override
+        public StandbyLink link(Topology topology, Topology.Region region) {
+          return (_, _, _, done) -> done.accept(new Result.Failed<>("it is destroyed", true));
+        }
+
+        @Override
+        public List<Address> seeds(Topology topology, Topology.Region region) {
+          return List.of();
+        }
+      };
+
   /**
    * The way to the region's standby and spare. It calls back on the {@link RecoveryClient}'s loop.
    */

@@ -314,7 +314,7 @@ final class GuestStores implements GuestDesk, AutoCloseable {
           && !guests.containsKey(id)
           && now.region(id.region()) instanceof Topology.Region of
           && of.standby().revision() >= id.since()) {
-        if (GuestNode.hasServed(folder) && of.standing() != Topology.Standing.LEFT) {
+        if (mayBeLastCopy(folder, of)) {
           lastCopies.add(folder.toString());
         } else if (isSuperseded(id, of)) {
           LOG.info("Deleting {}, which {} no longer needs", folder, of.name());
@@ -325,11 +325,17 @@ final class GuestStores implements GuestDesk, AutoCloseable {
     kept = List.copyOf(lastCopies);
   }
 
+  /** No restore can tell that it was given all that a lost region's standby or spare holds. */
+  private static boolean mayBeLastCopy(Path folder, Topology.Region of) {
+    return of.standing().lost()
+        || (GuestNode.hasServed(folder) && of.standing() != Topology.Standing.LEFT);
+  }
+
   /** Until a region has a standby again, an earlier one may be the best copy that would be left. */
   private static boolean isSuperseded(GuestId id, Topology.Region of) {
     Standby plan = of.standby();
     return of.standing().gone()
-        ? of.standing().succeeded()
-        : plan.phase() != Standby.Phase.FILLING || id.siteTerm() <= plan.siteTerm();
+        || plan.phase() != Standby.Phase.FILLING
+        || id.siteTerm() <= plan.siteTerm();
   }
 }

@@ -11,7 +11,8 @@ import picocli.CommandLine.Unmatched;
 final class AcceptLossCommand implements Runnable {
   static final String INSTEAD =
       """
-      There is no accept-loss any more. To go on from the disks that are left:
+      There is no accept-loss any more. If the region has a standby, stop its nodes and run
+      tern promote. Otherwise, to go on from the disks that are left:
         1. Stop every node of the region, and keep every disk.
         2. tern backup --stopped NODE.toml --to DISKS
            Give a --stopped for each node that has its disk.

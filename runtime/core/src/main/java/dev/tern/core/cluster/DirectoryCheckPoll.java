@@ -98,7 +98,7 @@ public final class DirectoryCheckPoll {
   private String describe(DirectoryCheck check) {
     String regions =
         check.awaited().stream().map(it -> nameOf(it.region())).collect(Collectors.joining(", "));
-    return "The directory has restarted, and waits for %s to say what it may lack. Until then new names, joins, leaves and new builds may wait, but no existing actor does. Bring back a region that is down, or 'tern lose' and restore it. If you know that no disk was put back in any region, 'tern vouch' ends the wait."
+    return "The directory has restarted, and waits for %s to say what it may lack. Until then new names, joins, leaves and new builds may wait, but no existing actor does. Bring back a region that is down, or run 'tern promote'. Only if it has no standby, 'tern lose' and restore it. If you know that no disk was put back in any region, 'tern vouch' ends the wait."
         .formatted(regions);
   }
 

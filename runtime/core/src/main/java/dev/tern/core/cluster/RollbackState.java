@@ -221,7 +221,7 @@ public final class RollbackState {
     if (!stopped()) {
       evidence = seen;
       problem =
-          "This region's store has gone back in time, so the region has stopped: %s, which the store lacks. Stop all its nodes, put the newest disks or database back, and start them. If there are none, use 'tern backup --stopped', 'tern lose' and 'tern restore'."
+          "This region's store has gone back in time, so the region has stopped: %s, which the store lacks. Stop all its nodes, put the newest disks or database back, and start them. If there are none, run 'tern promote'. Only if the region has no standby, use 'tern backup --stopped', 'tern lose' and 'tern restore'."
               .formatted(seen);
       LOG.error("{}", problem);
       loop.execute(stop);

@@ -241,7 +241,7 @@ final class TopologyUpdater {
         "A region named "
             + name
             + " is already a member, and these disks are not the ones it joined with."
-            + " Put its data folders back, declare it lost, or start these nodes as a region of another name.");
+            + " Put its data folders back, promote it, declare it lost, or start these nodes as a region of another name.");
     return null;
   }
 

@@ -14,6 +14,7 @@ import picocli.CommandLine.Spec;
     name = "lose",
     description = {
       "Power a region off, and declare it lost for good. This cannot be undone.",
+      "It refuses while the region can be promoted, since 'tern promote' loses far less.",
       "It runs the configuration's fence.command. In a local cluster it kills the region's nodes.",
       "Its actors stay out of reach until 'tern restore'."
     })
@@ -36,7 +37,7 @@ public final class LoseCommand implements Runnable {
   @Override
   public void run() {
     Topology after =
-        entrance.runFencing(region, (_, envoy, fence) -> LostRegions.declare(envoy, region, fence));
+        entrance.runFencing(region, (loop, envoy, fence) -> LostRegions.declare(envoy, region, fence, new GuestSites(loop, null)));
     entrance.noteLost(after);
     command
         .commandLine()

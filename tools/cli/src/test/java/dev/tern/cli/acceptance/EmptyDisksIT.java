@@ -117,7 +117,7 @@ class EmptyDisksIT {
 
   @Test
   void onceAnotherRegionHasJoinedARestoreIntoThatEndsTheWait(@TempDir Path spare) {
-    up("--regions 1");
+    up("--regions 1 --no-standby");
     append("virginia-3", "backed up");
     cluster.run("region join oregon");
     cluster.run("region join frankfurt");

@@ -45,7 +45,7 @@ class RecoveryIT {
   void allThatWasConfirmedBeforeABackupOutlivesARegionAndThenEveryDisk() throws IOException {
     List<Append> beforeBackup;
     try (TestCluster cluster = new TestCluster(RecoveryIT.class)) {
-      cluster.run("up --regions 3" + SHAPE + ClusterSpec.freeBasePort());
+      cluster.run("up --regions 3 --no-standby" + SHAPE + ClusterSpec.freeBasePort());
       try (Workers _ = load(cluster)) {
         Patience.until("some load", confirmed::size, count -> count > 300);
         beforeBackup = List.copyOf(confirmed);

@@ -1,5 +1,6 @@
 package dev.tern.simulator.standby;
 
+import dev.tern.recovery.LostRegions;
 import dev.tern.core.directory.Standby;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Address;
@@ -130,6 +131,11 @@ final class StandbyCluster {
         beside,
         (envoy, process) ->
             Promotion.run(envoy, region, fence, new Sites(process), Promotion.Consent.NONE));
+  }
+
+  Command lose(SimRegion beside, String region, RegionFence fence) {
+    return start(
+        beside, (envoy, process) -> LostRegions.declare(envoy, region, fence, new Sites(process)));
   }
 
   /** Runs a command to its end, which must be a success. */

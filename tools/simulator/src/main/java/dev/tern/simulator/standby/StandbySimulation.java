@@ -1,5 +1,6 @@
 package dev.tern.simulator.standby;
 
+import dev.tern.testkit.world.SimStore;
 import dev.tern.core.Limits;
 import dev.tern.core.caller.CallerSettings;
 import dev.tern.core.directory.Standby;
@@ -32,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One seed: under an {@link EconomyWorkload} and passing faults, a region is destroyed at a random
- * instant, or only cut off, and is promoted. A second may follow once all have standbys again.
+ * instant, or only cut off, or starts on old disks, and is promoted. A second may follow once all have standbys again.
  */
 public final class StandbySimulation {
   private static final List<String> NAMES =
@@ -40,6 +41,9 @@ public final class StandbySimulation {
 
   /** What a destroyed region may lose while its links are healthy. */
   private static final long MOST_LOST_MS = 500;
+
+  /** Disks that are younger than this may lack nothing that another region has heard of. */
+  private static final long OLDEST_UNNOTICED_MS = 2000;
 
   private final World world;
   private final StandbyCluster sites;
@@ -166,6 +170,7 @@ public final class StandbySimulation {
 
   private void loseMachines(SimRegion victim) {
     sites.awaitProtected();
+    SimStore.Copy old = victim.store().copy();
     world.runForMs(world.random().nextLong(world.chance(0.2) ? 100 : 2000));
     for (int i = world.random().nextInt(4); i > 0; i--) {
       faults.deal(victim);
@@ -173,6 +178,10 @@ public final class StandbySimulation {
     }
     if (world.chance(0.4)) {
       faults.holdBackAGroup(victim);
+    }
+    if (sites.on(victim.name()).size() == 1 && !leased && world.chance(0.2)) {
+      spoilDisks(victim, old);
+      return;
     }
     List<SimRegion> doomed =
         sites.on(victim.name()).stream().filter(sites.sites()::contains).toList();
@@ -202,6 +211,31 @@ public final class StandbySimulation {
     } else {
       economy.oldSitesStopped();
     }
+  }
+
+  /** Most of its disks go back. Its standby must outlast its restart, and refuse its loss. */
+  private void spoilDisks(SimRegion victim, SimStore.Copy old) {
+    world.trace(() -> "PHASE " + victim.name() + " starts on old disks");
+    world.runForMs(OLDEST_UNNOTICED_MS);
+    long lostFromMs = faults.healthyUntilMs() - MOST_LOST_MS;
+    victim.nodes().forEach(SimNode::losePower);
+    requireProtected(List.of(victim));
+    economy.mayLose(victim.name(), lostFromMs);
+    victim.store().putBack(old);
+    victim.nodes().forEach(SimNode::start);
+    world.runForMs(world.random().nextLong(15_000));
+    victim.destroyServers();
+    requireProtected(List.of(victim));
+    SimRegion other = sites.any(machines().stream().filter(it -> it != victim).toList());
+    Command loss = sites.lose(other, victim.name(), sites::powerOff);
+    sites.await(loss.outcome()::isDone, "the loss to be refused");
+    if (!victim.is(Standing.ACTIVE)) {
+      throw new Violation("Durability", victim.name() + " was lost, though it has a standby");
+    }
+    noteWhenPromoted(victim);
+    promote(victim);
+    economy.oldSitesStopped();
+    world.count("standby: promoted a region whose disks had gone back");
   }
 
   /** A change that the region has asked for may still be on its way to the directory. */

@@ -1,5 +1,6 @@
 package dev.tern.simulator.standby;
 
+import dev.tern.recovery.UnreadStandbys;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -85,6 +86,48 @@ class SitesTest {
 
     assertThatThrownBy(() -> sites.finish(loss)).hasMessageContaining("promoted meanwhile");
     assertThat(home.is(Standing.ACTIVE)).isTrue();
+  }
+
+  @Test
+  void aRegionThatCanBePromotedIsNotLost() {
+    found(3);
+    SimRegion other = spare();
+    buy();
+    world.runForMs(1000);
+    home.destroyServers();
+
+    assertRefused(
+        () -> sites.finish(sites.lose(other, "home", this::powerOff)), "'tern promote home'");
+    promote(other, "home");
+    assertThat(tags(other)).containsExactly(1);
+  }
+
+  @Test
+  void norWhileItsStandbyIsSlowToAnswer() {
+    found(4);
+    SimRegion other = spare();
+    SimLinks.Cut cut = StandbyCluster.between(other.name(), standby().name());
+    home.destroyServers();
+    links.add(cut);
+    world.after(25_000 * World.MS, () -> links.remove(cut));
+
+    assertRefused(() -> sites.finish(sites.lose(other, "home", this::powerOff)), "tern promote");
+  }
+
+  @Test
+  void oneWhoseStandbyHasLostItsDisksIs() {
+    found(3);
+    SimRegion other = spare();
+    home.destroyServers();
+    world.runForMs(1000);
+    Objects.requireNonNull(sites.standbys.guestStore(home.entry().orElseThrow(), id(standby())))
+        .loseDisks();
+
+    sites.finish(sites.lose(other, "home", this::powerOff));
+
+    assertThat(home.is(Standing.LOST)).isTrue();
+    assertThatThrownBy(() -> UnreadStandbys.requireNone(sites.topology(), List.of()))
+        .hasMessageContainingAll("home had a standby in abroad", "--without-standby");
   }
 
   @Test

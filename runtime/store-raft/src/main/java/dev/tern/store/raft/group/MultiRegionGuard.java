@@ -94,7 +94,7 @@ final class MultiRegionGuard {
     if (run == null || !(run.disk() instanceof ReplicaStorage disk) || !disk.roster().isKnown()) {
       return;
     }
-    if (spansRegions(disk.roster())) {
+    if (disk.roster().spansRegions()) {
       context.occupants().leaveHome();
       ReplicaHistory own = ReplicaHistory.of(disk);
       LogPosition committed = own.committed();
@@ -162,9 +162,5 @@ final class MultiRegionGuard {
   private static boolean isPast(ReplicaStorage disk, ReplicaHistory since) {
     ReplicaHistory own = ReplicaHistory.of(disk);
     return own.end().reaches(since.end()) && !own.departsFrom(since.committed(), since.lineage());
-  }
-
-  private static boolean spansRegions(GroupMembers roster) {
-    return roster.everyone().stream().map(Address::region).distinct().count() > 1;
   }
 }

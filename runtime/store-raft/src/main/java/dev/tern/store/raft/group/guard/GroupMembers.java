@@ -35,6 +35,10 @@ public record GroupMembers(List<Address> members, List<Address> former) {
     return everyone;
   }
 
+  public boolean spansRegions() {
+    return everyone().stream().map(Address::region).distinct().count() > 1;
+  }
+
   public boolean isOnly(Address member) {
     return everyone().equals(Set.of(member));
   }

@@ -21,7 +21,14 @@ import org.jspecify.annotations.Nullable;
 public record RejoinGuard(Address self, GroupMembers founders) {
   /** What an operator does about a group that may lack confirmed updates on every disk. */
   public static final String RESTORE_ADVICE =
-      "stop the region, save its disks with 'tern backup --stopped' and go on with 'tern restore', as the runbook on lost disks says";
+      "stop the region's nodes and run 'tern promote'. Only if it has no standby, save its disks with 'tern backup --stopped' and go on with 'tern restore'; see the runbook on lost disks";
+
+  /** Only the directory spans regions, and it has no standby. */
+  private static final String NEW_CLUSTER_ADVICE =
+      "back the regions up and restore them into a new cluster, as the runbook on lost disks says";
+
+  private static final String NO_COPY_ADVICE =
+      "run 'tern promote' or, if the region has no standby, restore a backup";
 
   /**
    * Up to disk format 5, a group that went on without a disk moved to the next multiple of this.
@@ -195,7 +202,7 @@ public record RejoinGuard(Address self, GroupMembers founders) {
                 showsAnOldCopy(answers)
                     ? "lack what they were seen to hold, so some disk is an old copy"
                     : "came back empty or as copies",
-                RESTORE_ADVICE));
+                roster.spansRegions() ? NEW_CLUSTER_ADVICE : RESTORE_ADVICE));
   }
 
   private static boolean showsAnOldCopy(Map<Address, ReplicaStatus> answers) {
@@ -238,7 +245,7 @@ public record RejoinGuard(Address self, GroupMembers founders) {
     }
     for (Address member : roster.everyone()) {
       if (answers.get(member) instanceof ReplicaStatus answer && !mark.reaches(answer.lost())) {
-        String advice = mark.equals(LogPosition.NONE) ? "restore a backup" : RESTORE_ADVICE;
+        String advice = mark.equals(LogPosition.NONE) ? NO_COPY_ADVICE : RESTORE_ADVICE;
         String old =
             showsAnOldCopy(answers)
                 ? "some disk is an old copy, so put the newer one back, or "
@@ -279,7 +286,8 @@ public record RejoinGuard(Address self, GroupMembers founders) {
 
   private static RejoinDecision noCopy(GroupMembers roster) {
     return new RejoinDecision.Mend(
-        "every member's disk is empty or damaged, so there is no copy to go on from: put a lost disk back, or restore a backup",
+        "every member's disk is empty or damaged, so there is no copy to go on from: put a lost disk back, or "
+            + NO_COPY_ADVICE,
         roster);
   }
 
