@@ -28,15 +28,22 @@ final class CatchUpMarker {
   /**
    * @param mayFound whether this is a founder's first disk, which has forgotten nothing
    * @param unwitnessed whether no other region could tell that a copy of the disk is an old one
+   * @param held see {@link HeldCommitMemory}
    */
-  CatchUpMarker(ReplicaContext context, ReplicaStorage disk, boolean mayFound, boolean unwitnessed)
+  CatchUpMarker(
+      ReplicaContext context, ReplicaStorage disk, boolean mayFound, boolean unwitnessed, LogPosition held)
       throws IOException {
     folder = context.settings().folder();
     file = folder.resolve(NAME);
-    boolean empty = disk.end().max(disk.damage.lost()).equals(LogPosition.NONE);
+    LogPosition reached = disk.end().max(disk.damage.lost());
+    boolean empty = reached.equals(LogPosition.NONE);
     CopiedFolderCheck copies = new CopiedFolderCheck(folder);
     if (unwitnessed && copies.isCopy() && !disk.roster().isOnly(context.self())) {
       LOG.warn("{} is a copy, which may be old, so it counts as empty until it catches up", folder);
+      set();
+    } else if (!empty && !reached.reaches(held) && !disk.roster().spansRegions()) {
+      // A directory that spans regions is given back by them whatever it lacks.
+      LOG.warn("{} is an old copy, for it lacks {}, which this machine has held", folder, held);
       set();
     } else if (empty && !mayFound && !Files.exists(folder.resolve(NEWCOMER))) {
       set();

@@ -28,4 +28,26 @@ public interface MachineMemory {
   default void release(String name) {}
 
   void delete(String name);
+
+  /** Pages that no other store has, though its files may come to lie in the same folder. */
+  default MachineMemory ofStore(long id) {
+    MachineMemory all = this;
+    String prefix = Long.toHexString(id) + ".";
+    return new MachineMemory() {
+      @Override
+      public ByteBuffer open(String name) {
+        return all.open(prefix + name);
+      }
+
+      @Override
+      public void release(String name) {
+        all.release(prefix + name);
+      }
+
+      @Override
+      public void delete(String name) {
+        all.delete(prefix + name);
+      }
+    };
+  }
 }

@@ -71,6 +71,7 @@ final class ReplicaRun {
     context.recorder().endRun();
     context.coldStart().require();
     boolean unwitnessed = context.owner().isUnwitnessed();
+    LogPosition held = context.recorder().heldCommit.read();
     then(
         () -> {
           ReplicaStorage disk = new ReplicaStorage(context, opener, doubt, this::fail);
@@ -80,7 +81,7 @@ final class ReplicaRun {
             throw LogDiverged.perhaps(disk.end(), "both copies of its list of terms are damaged");
           }
           boolean mayFound = firstDisk && doubt.compareTo(ReplicaStorage.Doubt.OUTGROWN) < 0;
-          CatchUpMarker mark = new CatchUpMarker(context, disk, mayFound, unwitnessed);
+          CatchUpMarker mark = new CatchUpMarker(context, disk, mayFound, unwitnessed, held);
           onLoop(() -> ask(disk, mark, mayFound));
         });
   }
@@ -292,6 +293,7 @@ final class ReplicaRun {
     }
     if (member != null && upkeep != null) {
       member.tick();
+      context.recorder().heldCommit.write(disk.heldCommit());
       upkeep.tick(member, roster().everyone());
       if (!forgettingDamage && !disk.damage.lost().equals(LogPosition.NONE) && member.caughtUp()) {
         forgettingDamage = true;

@@ -300,11 +300,16 @@ final class ReplicaStorage {
 
   /** What it has seen the other members hold, and what they may see it hold. */
   List<PeerCommit> sightingsWith(Address self) {
+    PeerCommit own = new PeerCommit(self, heldCommit());
+    return Stream.concat(sightings.latest().stream(), Stream.of(own)).toList();
+  }
+
+  /** The last entry that is both committed and durable here. */
+  LogPosition heldCommit() {
     // An entry may be applied before it is durable here, and so may all since the end.
     LogPosition applied = everApplied();
     LogPosition end = end();
-    PeerCommit own = new PeerCommit(self, end.reaches(applied) ? applied : end);
-    return Stream.concat(sightings.latest().stream(), Stream.of(own)).toList();
+    return end.reaches(applied) ? applied : end;
   }
 
   /** The last entry that is durable here. */

@@ -47,6 +47,7 @@ final class RunRecorder {
     }
   }
 
+  final HeldCommitMemory heldCommit;
   private final MachineMemory memory;
   private final String name;
   private final ByteBuffer page;
@@ -66,6 +67,7 @@ final class RunRecorder {
     name = group + ".run2"; // Another layout of the page needs another name.
     page = memory.open(name);
     lists = readLists();
+    heldCommit = new HeldCommitMemory(memory, group);
   }
 
   private Lists readLists() {
@@ -203,5 +205,6 @@ final class RunRecorder {
     endRun();
     closed = true;
     memory.release(name);
+    heldCommit.close();
   }
 }
