@@ -26,6 +26,9 @@ public record GroupSettings(
     long snapshotLogBytes,
     int batchGapUs,
     ScrubSettings scrub) {
+  /** How long members that have all restarted listen for nodes that may have replaced them. */
+  public static final int COLD_LISTEN_MS = 800;
+
   private static final int REGION_ELECTION_TIMEOUT_MS = 400;
   private static final int WIDE_AREA_ELECTION_TIMEOUT_MS = 1500;
   private static final long SNAPSHOT_LOG_BYTES = 128 << 20;

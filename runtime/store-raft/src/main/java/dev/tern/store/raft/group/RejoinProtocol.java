@@ -57,6 +57,7 @@ final class RejoinProtocol {
   /** Until then it waits for every member, since one that answers may show a disk to be bad. */
   private final long resumeFromMs;
 
+  private final long coldListenUntilMs;
   private long listenUntilMs;
   private long neededAtMs;
   private boolean foundLeaderless;
@@ -95,6 +96,7 @@ final class RejoinProtocol {
     contacts.addAll(disk.roster().everyone());
     votesExpireMs = context.nowMs() + RaftRpcClient.VOTE_LIFETIME_MS;
     listenUntilMs = context.nowMs() + context.timeoutMs();
+    coldListenUntilMs = context.nowMs() + GroupSettings.COLD_LISTEN_MS;
     resumeFromMs = context.nowMs() + 2L * context.tickMs();
     neededAtMs = context.nowMs();
   }
@@ -283,8 +285,6 @@ final class RejoinProtocol {
    * @param predecessor its record, if the verdict rests on that
    */
   private void consider(RejoinDecision.Admit verdict, @Nullable RunRecord predecessor) {
-    boolean onOwnWord =
-        verdict.mark().equals(LogPosition.NONE) || verdict.roster().isOnly(context.self());
     List<Address> unheard = predecessor == null ? unheardOutsiders(verdict) : List.of();
     List<Occupant> members = poll.occupants(verdict.roster().everyone());
     if (!unheard.isEmpty()) {
@@ -294,7 +294,7 @@ final class RejoinProtocol {
           "waiting for "
               + unheard
               + ", since the group may have grown or moved onto it: start it, or declare it gone and list only the others in store.seeds";
-    } else if (verdict.leaderless() && onOwnWord && context.nowMs() < listenUntilMs) {
+    } else if (verdict.leaderless() && mustListen(verdict)) {
       waitingFor = "listening for members that neither the disk nor the configuration names";
     } else if ((verdict.leaderless() && !foundLeaderless)
         || !heardBefore.values().containsAll(members)) {
@@ -326,6 +326,14 @@ final class RejoinProtocol {
       // takes.
       admit(terms, predecessor == null ? terms.mark() : predecessor.log());
     }
+  }
+
+  /** Whether members that this replica has never known may yet speak up. */
+  private boolean mustListen(RejoinDecision.Admit verdict) {
+    boolean blank = verdict.mark().equals(LogPosition.NONE);
+    boolean onOwnWord = blank || verdict.roster().isOnly(context.self());
+    return (onOwnWord && context.nowMs() < listenUntilMs)
+        || (!blank && mayHaveGrown(verdict) && context.nowMs() < coldListenUntilMs);
   }
 
   /**

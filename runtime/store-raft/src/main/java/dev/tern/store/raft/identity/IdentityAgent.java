@@ -1,5 +1,6 @@
 package dev.tern.store.raft.identity;
 
+import java.util.Optional;
 import dev.tern.api.spi.Input;
 import dev.tern.core.Check;
 import dev.tern.core.port.Address;
@@ -47,6 +48,7 @@ public final class IdentityAgent {
   private final IdentityFile file;
   private final List<String> keptAtStart;
   private final IdentityPoll poll;
+  private final FounderBeacon beacon;
   private final long startedAtMs;
   private final CompletableFuture<DiskIdentity> known = new CompletableFuture<>();
   private final CompletableFuture<String> mismatch = new CompletableFuture<>();
@@ -101,6 +103,7 @@ public final class IdentityAgent {
       waitingFor = "this node's disk is empty, and it is asking for the region's store";
     }
     poll = new IdentityPoll(loop, network, settings);
+    beacon = new FounderBeacon(loop, network, settings, this::firstGroup);
     startedAtMs = loop.millis();
     strangerHeardAtMs = startedAtMs - EAGER_FOR_MS;
     network.listen(Protocol.IDENTITY, this::receive);
@@ -242,6 +245,12 @@ public final class IdentityAgent {
   /** On the loop: stops asking. */
   public void stop() {
     round.cancel();
+    beacon.stop();
+  }
+
+  private Optional<IdentityMessage.Replaced> firstGroup() {
+    return Optional.ofNullable(store())
+        .map(it -> new IdentityMessage.Replaced(it.id(), replicas.get().members()));
   }
 
   private void round() {
@@ -264,6 +273,11 @@ public final class IdentityAgent {
       case IdentityMessage.IAm answer -> {
         poll.take(answer);
         weigh();
+      }
+      case IdentityMessage.Replaced word -> {
+        if (store() instanceof StoreIdentity store && store.id() == word.store()) {
+          poll.meet(word.members());
+        }
       }
     }
   }

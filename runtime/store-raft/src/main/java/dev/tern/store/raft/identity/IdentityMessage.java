@@ -1,5 +1,7 @@
 package dev.tern.store.raft.identity;
 
+import dev.tern.api.spi.Malformed;
+import java.util.List;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.port.Address;
@@ -14,14 +16,12 @@ sealed interface IdentityMessage extends Message {
   }
 
   static IdentityMessage read(Input in) {
-    boolean answers = in.readBoolean();
-    Who question = new Who(in.readLong(), in.readLong(), Address.read(in));
-    if (!answers) {
-      return question;
-    }
-    NodeIdentity node = NodeIdentity.read(in);
-    // Older nodes do not spell their address.
-    return new IAm(question, node, in.remaining() == 0 ? question.whom() : Address.read(in));
+    return switch (in.readByte()) {
+      case 0 -> Who.readFields(in);
+      case 1 -> new IAm(Who.readFields(in), NodeIdentity.read(in), Address.read(in));
+      case 2 -> new Replaced(in.readLong(), in.readList(Address::read));
+      default -> throw new Malformed("unknown kind of message about a node's identity");
+    };
   }
 
   /**
@@ -31,7 +31,11 @@ sealed interface IdentityMessage extends Message {
   record Who(long run, long askedAtMs, Address whom) implements IdentityMessage {
     @Override
     public void write(Output out) {
-      writeFields(out.writeBoolean(false));
+      writeFields(out.writeByte(0));
+    }
+
+    private static Who readFields(Input in) {
+      return new Who(in.readLong(), in.readLong(), Address.read(in));
     }
 
     private void writeFields(Output out) {
@@ -45,9 +49,17 @@ sealed interface IdentityMessage extends Message {
   record IAm(Who question, NodeIdentity node, Address address) implements IdentityMessage {
     @Override
     public void write(Output out) {
-      question.writeFields(out.writeBoolean(true));
+      question.writeFields(out.writeByte(1));
       node.write(out);
       address.write(out);
+    }
+  }
+
+  /** Tells a founder which nodes have group 0 of a store now. It wants no answer. */
+  record Replaced(long store, List<Address> members) implements IdentityMessage {
+    @Override
+    public void write(Output out) {
+      out.writeByte(2).writeLong(store).writeList(members, Address::write);
     }
   }
 }

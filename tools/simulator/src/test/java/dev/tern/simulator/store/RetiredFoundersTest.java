@@ -1,0 +1,66 @@
+package dev.tern.simulator.store;
+
+import static dev.tern.simulator.store.ScriptedStore.GROUP;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.simulator.disk.SimDisk;
+import dev.tern.store.raft.StoreNode;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Founders start on old disks, with no list of the nodes that replaced them (KN10). */
+final class RetiredFoundersTest {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void rebootedMachinesHearFromTheNodesThatReplacedThem(int retired) {
+    ScriptedStore.play(
+        (cluster, episodes) -> {
+          List<StoreMachine> founders = retireAndPutBack(cluster, episodes, retired);
+          founders.forEach(it -> it.memory = new StoreMachine.Pages());
+          founders.forEach(StoreMachine::start);
+          cluster.world.runForMs(20_000);
+
+          assertThat(cluster.machines.stream().filter(ScriptedStore::leads))
+              .as(cluster.status())
+              .hasSizeLessThan(2);
+        });
+  }
+
+  @Test
+  void machinesThatRanOnKnowByThemselvesThoughTheyAreCutOff() {
+    ScriptedStore.play(
+        (cluster, episodes) -> {
+          List<StoreMachine> founders = retireAndPutBack(cluster, episodes, 3);
+          List<String> names = founders.stream().map(it -> it.self.name()).toList();
+          cluster.links.add((from, to) -> names.contains(from.name()) != names.contains(to.name()));
+          founders.forEach(StoreMachine::start);
+          cluster.world.runForMs(20_000);
+
+          assertThat(founders.getFirst().health().get(GROUP).detail()).contains("as copies");
+        });
+  }
+
+  /** Returns all the founders, which are down. */
+  private static List<StoreMachine> retireAndPutBack(
+      StoreCluster cluster, StoreEpisodes episodes, int retired) {
+    List<StoreMachine> founders = List.copyOf(cluster.machines);
+    List<SimDisk> old = founders.stream().map(it -> it.disk.copy()).toList();
+    for (StoreMachine founder : founders.subList(0, retired)) {
+      cluster.addMachine().start();
+      founder.ask(StoreNode::drain);
+    }
+    episodes.operator.require(
+        "the founders were not drained",
+        () -> {},
+        () -> founders.stream().limit(retired).allMatch(it -> it.health().isEmpty()));
+    founders.forEach(it -> it.halt(false));
+    cluster.world.runForMs(3_000);
+    for (StoreMachine founder : founders) {
+      founder.disk = old.get(founders.indexOf(founder));
+      founder.knowsSeeds = false;
+    }
+    return founders;
+  }
+}
