@@ -125,7 +125,6 @@ export const SCENARIOS = {
         await seconds(6);
         await Promise.all([crash(c, 'oregon-1', 3, disk.empty), isolate(c, 'virginia-1', 8)]);
         await powerLoss(c, c.names('oregon'), 2, 'oregon');
-        await c.tern('vouch', 'oregon-1', '--not-lost');
         await seconds(15);
       }),
       (c) => cut(c, '--no-detour --flap 2 virginia frankfurt', () =>

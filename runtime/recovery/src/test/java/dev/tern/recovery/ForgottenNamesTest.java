@@ -58,14 +58,13 @@ final class ForgottenNamesTest {
   }
 
   @Test
-  void anOperatorsWordEndsTheWaitForTheRestoreForGood() {
+  void newNamesWaitForTheRestoreAndTheStatusSaysSo() {
     loseWestAfter(drill.cluster.directory()::coldStart);
     drill.world.runForMs(7000);
     assertThat(drill.region("east").nodes().getFirst().status().directoryWait())
         .contains("waits for the restore of west");
 
-    drill.region("east").nodes().getFirst().vouch();
-    drill.world.runForMs(3000);
+    drill.restore("south", backup);
     assertThat(drill.confirm("east", append("bo", 1))).containsExactly(1L);
 
     drill.cluster.directory().coldStart();

@@ -1,5 +1,6 @@
 package dev.tern.server;
 
+import dev.tern.server.sight.GoneWord;
 import dev.tern.core.Limits;
 import dev.tern.core.cluster.MembershipStatus;
 import dev.tern.core.cluster.RemoteRoutes;
@@ -47,7 +48,7 @@ final class NodeOperations implements OperatorApi {
   private final ObservedNode subject;
   private final ClusterStatusService lookout;
   private final Map<Integer, LongAdder> responses = new ConcurrentHashMap<>();
-  private final Map<Address, CompletableFuture<Integer>> declarations = new ConcurrentHashMap<>();
+  private final Map<GoneWord, CompletableFuture<Integer>> declarations = new ConcurrentHashMap<>();
   private final WarmUp warmUp;
   private @Nullable CompletableFuture<Void> hostsDrained;
   private @Nullable CompletableFuture<Void> replicasDrained;
@@ -331,46 +332,27 @@ final class NodeOperations implements OperatorApi {
   }
 
   @Override
-  public CompletableFuture<Progress> declareGone(Address node) {
-    if (parts.store() == null) {
-      return wrong("this node keeps no replicas; tell each store node that is left");
-    }
-    if (node.equals(config.address())) {
-      return wrong("that is this node, which is running; drain it instead");
-    }
-    stopWaitingFor(node);
-    return CompletableFuture.completedFuture(
-        new Progress(true, "this node no longer waits for it; tell each other store node too"));
-  }
-
-  @Override
-  public CompletableFuture<Progress> declareGoneEverywhere(Address node) {
-    CompletableFuture<Integer> told = declarations.computeIfAbsent(node, this::spreadGone);
+  public CompletableFuture<Progress> declareGone(Address node, boolean fenced) {
+    GoneWord word = new GoneWord(node, fenced);
+    CompletableFuture<Integer> told = declarations.computeIfAbsent(word, this::spreadGone);
     if (!told.isDone()) {
-      return CompletableFuture.completedFuture(new Progress(false, "telling every region"));
+      return CompletableFuture.completedFuture(new Progress(false, "asking every region"));
     }
-    declarations.remove(node);
+    declarations.remove(word);
+    String outcome =
+        fenced ? "nodes that no longer wait for it: " : "nodes that wait until it is fenced: ";
     return told.thenCompose(
         count ->
             count == 0
                 ? wrong("no node within reach waits for " + node.node() + "; see 'tern status'")
-                : CompletableFuture.completedFuture(
-                    new Progress(true, "nodes that no longer wait for it: " + count)));
+                : CompletableFuture.completedFuture(new Progress(true, outcome + count)));
   }
 
   /** An outcome that nobody fetches is dropped, lest it answer for a later word. */
-  private CompletableFuture<Integer> spreadGone(Address node) {
-    CompletableFuture<Integer> told = lookout.declareGone(node);
-    parts.storeLoop().scheduleMs(DECLARATION_KEPT_MS, () -> declarations.remove(node, told));
+  private CompletableFuture<Integer> spreadGone(GoneWord word) {
+    CompletableFuture<Integer> told = lookout.declareGone(word);
+    parts.storeLoop().scheduleMs(DECLARATION_KEPT_MS, () -> declarations.remove(word, told));
     return told;
-  }
-
-  @Override
-  public CompletableFuture<Progress> vouch(boolean notLost) {
-    if (parts.hosts().isEmpty()) {
-      return wrong("this node hosts no actors; tell a host of the region");
-    }
-    return new Vouching(parts.hosts().getFirst(), notLost).run();
   }
 
   @Override

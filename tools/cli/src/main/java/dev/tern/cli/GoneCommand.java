@@ -1,5 +1,16 @@
 package dev.tern.cli;
 
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Option;
+import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
+import java.nio.file.Path;
+import dev.tern.server.config.ValueParsers;
+import dev.tern.server.config.NodeConfig;
+import dev.tern.server.config.ConfigFile;
+import dev.tern.local.LocalNode;
+import dev.tern.core.port.Address;
+import dev.tern.cli.recovery.CommandFence;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tern.core.call.Role;
@@ -20,8 +31,11 @@ import picocli.CommandLine.Spec;
 
 @Command(
     name = "gone",
-    description =
-        "Have the store stop waiting for a dead node. Give this only once its machine is switched off, and if no other disk was put back to an earlier time. Any node of any region takes the word.",
+    description = {
+      "Cut a silent store node's power, and have its groups stop waiting for it.",
+      "It runs fence.node_command of --config. In a local cluster it kills the node.",
+      "If another disk of its group was put back to an earlier time, what only this node held is lost."
+    },
     sortOptions = false)
 final class GoneCommand implements Callable<Integer> {
   private static final Duration LIMIT = Duration.ofSeconds(30);
@@ -34,6 +48,12 @@ final class GoneCommand implements Callable<Integer> {
       description = "REGION/HOST:PORT, as 'tern status' prints it. With --dir, its name will do.")
   String node;
 
+  @Option(
+      names = "--config",
+      paramLabel = "FILE",
+      description = "With --url, the configuration that names the fence.")
+  @Nullable Path config;
+
   @Mixin AuthorityOption authority;
 
   @Spec CommandSpec command;
@@ -41,27 +61,54 @@ final class GoneCommand implements Callable<Integer> {
   @Override
   public Integer call() throws InterruptedException {
     if (where.dir == null) {
-      tell(authority.reach(Objects.requireNonNull(where.url)), node);
-      return 0;
+      declareByUrl(authority.reach(Objects.requireNonNull(where.url)));
+    } else {
+      declareIn(LocalCluster.open(where.dir));
     }
-    LocalCluster cluster = LocalCluster.open(where.dir);
+    return 0;
+  }
+
+  private void declareByUrl(NodeHttp through) throws InterruptedException {
+    if (config == null) {
+      throw new ParameterException(
+          command.commandLine(), "Add --config FILE, whose fence.node_command cuts the node's power.");
+    }
+    NodeConfig settings = ConfigFile.read(config);
+    Address gone = parse(settings.region());
+    CommandFence fence = new CommandFence(settings.cluster(), settings.fence());
+    declare(through, gone.node(), () -> fence.cutPower(gone));
+  }
+
+  private Address parse(String usualRegion) {
+    try {
+      return ValueParsers.address(node, usualRegion);
+    } catch (IllegalArgumentException e) {
+      throw new ParameterException(command.commandLine(), "NODE is wrong: " + e.getMessage(), e);
+    }
+  }
+
+  private void declareIn(LocalCluster cluster) throws InterruptedException {
     URI through =
         StatusCommand.nodeToAsk(cluster)
             .orElseThrow(
                 () -> new LocalClusterException("No node runs. Start those that are left."));
-    String address =
+    Address gone =
         cluster.nodes().stream()
             .filter(it -> it.name().equals(node))
-            .map(it -> it.address().node())
+            .map(LocalNode::address)
             .findFirst()
-            .orElse(node);
-    tell(NodeHttp.in(cluster, through, Role.ADMIN), address);
-    return 0;
+            .orElseGet(() -> parse(cluster.regions().getFirst()));
+    Runnable fence = () -> cluster.faults().fence(gone.port());
+    declare(NodeHttp.in(cluster, through, Role.ADMIN), gone.node(), fence);
   }
 
-  private void tell(NodeHttp through, String address) throws InterruptedException {
-    String path =
-        "/v1/admin/replicas/gone?everywhere=true&node=" + URLEncoder.encode(address, UTF_8);
-    new AdminSteps(path, LIMIT, command.commandLine().getOut()::println).follow(List.of(through));
+  /** No machine loses its power unless it is silent, and a group waits for it. */
+  private void declare(NodeHttp through, String address, Runnable fence)
+      throws InterruptedException {
+    String path = "/v1/admin/replicas/gone?node=" + URLEncoder.encode(address, UTF_8);
+    Consumer<String> say = command.commandLine().getOut()::println;
+    new AdminSteps(path, LIMIT, say).follow(List.of(through));
+    fence.run();
+    new AdminSteps(path + "&fenced=true", LIMIT, say).follow(List.of(through));
   }
 }

@@ -63,7 +63,6 @@ import picocli.CommandLine.TypeConversionException;
       TrainCommand.class,
       InitCommand.class,
       AcceptLossCommand.class,
-      VouchCommand.class,
       GoneCommand.class,
       QuarantineCommand.class,
       CertsCommand.class,

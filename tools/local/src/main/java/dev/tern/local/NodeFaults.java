@@ -38,6 +38,20 @@ public final class NodeFaults {
                 ledger, ledger.machines().filter(it -> it.region.equals(region)).toList()));
   }
 
+  /**
+   * Kills any node that has this port, and drops what it kept in the machine's memory. It needs no
+   * fault shim.
+   */
+  public void fence(int port) {
+    folder.change(
+        ledger -> {
+          List<Seat> seats =
+              ledger.machines().filter(it -> ledger.ports().ternOf(it.ordinal) == port).toList();
+          launcher.kill(ledger, seats);
+          seats.forEach(it -> SharedMemoryFolder.forget(folder.data(it)));
+        });
+  }
+
   /** Kills the node and empties its disk. */
   public void wipe(String node) {
     folder.change(

@@ -347,7 +347,7 @@ sealed interface ClusterMessage extends Message {
    * @param question of the sender's {@link RestartCheck}, which every host answers, or 0
    * @param answers the receiver's question, or 0
    * @param vouched see {@link HostVouching}
-   * @param coldStarts see {@link ColdStartVouching}
+   * @param founded see {@link RollbackState#vouchedForFounding}
    * @param evidence that the store has gone back, or empty
    */
   record Trust(
@@ -358,7 +358,7 @@ sealed interface ClusterMessage extends Message {
       long question,
       long answers,
       BitSet vouched,
-      List<Long> coldStarts,
+      boolean founded,
       String evidence)
       implements ClusterMessage {
     static Trust read(Input in) {
@@ -371,7 +371,7 @@ sealed interface ClusterMessage extends Message {
               in.readLong(),
               in.readLong(),
               BitSet.valueOf(in.readBytes()),
-              in.readList(Input::readLong),
+              in.readBoolean(),
               in.readString());
       if (trust.vouched.length() > Limits.SHARDS) {
         throw new Malformed("there is no shard " + (trust.vouched.length() - 1));
@@ -384,7 +384,7 @@ sealed interface ClusterMessage extends Message {
       from.write(out.writeByte(6));
       out.writeLong(run).writeVarLong(region).writeVarLong(assignment);
       out.writeLong(question).writeLong(answers);
-      out.writeBytes(vouched.toByteArray()).writeList(coldStarts, (id, to) -> to.writeLong(id));
+      out.writeBytes(vouched.toByteArray()).writeBoolean(founded);
       out.writeString(evidence);
     }
   }
@@ -397,15 +397,6 @@ sealed interface ClusterMessage extends Message {
     public void write(Output out) {
       from.write(out.writeByte(7));
       out.writeString(evidence);
-    }
-  }
-
-  /** An operator's word, from the host that was given it: see {@link RollbackState#vouch}. */
-  record Vouch(Address from, long runs) implements ClusterMessage {
-    @Override
-    public void write(Output out) {
-      from.write(out.writeByte(8));
-      out.writeLong(runs);
     }
   }
 
@@ -424,7 +415,6 @@ sealed interface ClusterMessage extends Message {
       case 5 -> Relay.read(in);
       case 6 -> Trust.read(in);
       case 7 -> new WentBack(Address.read(in), in.readString());
-      case 8 -> new Vouch(Address.read(in), in.readLong());
       default -> throw new Malformed("unknown kind of cluster message");
     };
   }

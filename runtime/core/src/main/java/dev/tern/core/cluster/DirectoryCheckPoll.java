@@ -1,6 +1,5 @@
 package dev.tern.core.cluster;
 
-import dev.tern.core.directory.CheckAnswer;
 import dev.tern.core.directory.Directory;
 import dev.tern.core.directory.DirectoryCheck;
 import dev.tern.core.directory.Topology;
@@ -28,7 +27,6 @@ public final class DirectoryCheckPoll {
   private final List<Consumer<DirectoryCheck>> listeners = new ArrayList<>();
   private DirectoryCheck latest = DirectoryCheck.NONE;
   private long roundSeenAtMs;
-  private long vouchedRound;
   private volatile String problem = "";
 
   DirectoryCheckPoll(Loop loop, Directory directory, ClusterView view) {
@@ -45,19 +43,6 @@ public final class DirectoryCheckPoll {
   /** The listener is told again and again, for as long as this region is awaited. */
   public void whileAwaited(Consumer<DirectoryCheck> listener) {
     listeners.add(listener);
-  }
-
-  /**
-   * Takes an operator's word for the round that is known now. It is passed on once that is overdue,
-   * so that it excuses no region which was about to answer.
-   */
-  void vouch() {
-    vouchedRound = latest.round();
-  }
-
-  /** Whether that word has yet to take effect. */
-  public boolean vouching() {
-    return latest.unfinished() && latest.round() == vouchedRound;
   }
 
   /** What an operator should know, or nothing. Any thread may ask. */
@@ -85,9 +70,6 @@ public final class DirectoryCheckPoll {
       listeners.forEach(it -> it.accept(check));
     }
     boolean overdue = check.unfinished() && loop.millis() - roundSeenAtMs >= OVERDUE_MS;
-    if (overdue && vouching()) {
-      directory.answer(new CheckAnswer.Vouched(vouchedRound), _ -> {});
-    }
     String found = overdue ? describe(check) : "";
     if (problem.isEmpty() && overdue) {
       LOG.warn("{}", found);
@@ -98,7 +80,7 @@ public final class DirectoryCheckPoll {
   private String describe(DirectoryCheck check) {
     String regions =
         check.awaited().stream().map(it -> nameOf(it.region())).collect(Collectors.joining(", "));
-    return "The directory has restarted, and waits for %s to say what it may lack. Until then new names, joins, leaves and new builds may wait, but no existing actor does. Bring back a region that is down, or run 'tern promote'. Only if it has no standby, 'tern lose' and restore it. If you know that no disk was put back in any region, 'tern vouch' ends the wait."
+    return "The directory has restarted, and waits for %s to say what it may lack. Until then new names, joins, leaves and new builds may wait, but no existing actor does. Bring back a region that is down, or run 'tern promote'. Only if it has no standby, 'tern lose' and restore it."
         .formatted(regions);
   }
 

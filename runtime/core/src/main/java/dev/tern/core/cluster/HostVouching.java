@@ -74,7 +74,7 @@ final class HostVouching {
     return vouchedAtMs[shard];
   }
 
-  void vouchForAll() {
+  private void vouchForAll() {
     vouchFor(unvouched());
   }
 

@@ -9,7 +9,6 @@ import dev.tern.core.cluster.ClusterMessage.Relay;
 import dev.tern.core.cluster.ClusterMessage.Released;
 import dev.tern.core.cluster.ClusterMessage.Report;
 import dev.tern.core.cluster.ClusterMessage.Trust;
-import dev.tern.core.cluster.ClusterMessage.Vouch;
 import dev.tern.core.cluster.ClusterMessage.WentBack;
 import dev.tern.core.directory.Directory;
 import dev.tern.core.directory.Topology;
@@ -344,12 +343,6 @@ public final class Membership extends ViewRoutes implements Cluster {
     return parts.directoryCheck();
   }
 
-  /** Takes an operator's word that neither this region's store nor the directory has gone back. */
-  public void vouch() {
-    storeTrust.vouch();
-    directoryCheck().vouch();
-  }
-
   private void releaseAll() {
     if (running != null) {
       running.holdings().close();
@@ -427,11 +420,6 @@ public final class Membership extends ViewRoutes implements Cluster {
       case Trust trust -> {
         if (isNeighbour(trust.from())) {
           storeTrust.heard(trust);
-        }
-      }
-      case Vouch word -> {
-        if (isNeighbour(word.from())) {
-          storeTrust.heard(word);
         }
       }
       case WentBack word -> {

@@ -1,7 +1,7 @@
 package dev.tern.core.cluster;
 
+import java.util.BitSet;
 import dev.tern.core.cluster.ClusterMessage.Trust;
-import dev.tern.core.cluster.ClusterMessage.Vouch;
 import dev.tern.core.cluster.ClusterMessage.WentBack;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
@@ -14,8 +14,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * What a region's hosts know of whether its store has gone back in time, and tell each other: any
- * evidence that it has, and who has vouched that it has not. For Tern's own store that is {@link
- * ColdStartVouching}, and for a database {@link HostVouching}.
+ * evidence that it has, and which host has vouched that it has not. For Tern's own store only one
+ * that saw it blank can, and for a database see {@link HostVouching}. No operator can.
  */
 public final class RollbackState {
   private static final Logger LOG = LoggerFactory.getLogger(RollbackState.class);
@@ -28,7 +28,7 @@ public final class RollbackState {
   private static final int FOUNDER_ASKS_MS = 1000;
 
   public static final String UNVOUCHED =
-      "Most of this region's store has restarted, and too few other regions have yet said that it is not an old copy, so it confirms nothing. Mend the links to them or, if you know that no disk or database was put back and that the region has not been promoted, run 'tern vouch'.";
+      "Most of this region's store has restarted, and too few other regions have yet said that it is not an old copy, so it confirms nothing. Start them, or mend the links. If one is gone for good, run 'tern promote' for it or, if it has no standby, 'tern lose'.";
 
   private final Loop loop;
   private final Network network;
@@ -39,8 +39,10 @@ public final class RollbackState {
   private final Runnable changed;
   private final Runnable stop;
   private final DatabaseWitnesses database = new DatabaseWitnesses();
-  private final ColdStartVouching coldStarts;
   private final HostVouching hosts;
+
+  /** The shards of Tern's own store that have been fenced, and are not trusted yet. */
+  private final BitSet untrusted = new BitSet();
 
   private List<LocalWitness> witnesses = List.of();
   private List<LocalWitness> otherWitnesses = List.of();
@@ -50,6 +52,7 @@ public final class RollbackState {
 
   private long contentAtMs;
   private volatile String evidence = "";
+  private boolean founded;
   private boolean ticking;
   private int asked;
   private volatile String problem = "";
@@ -72,7 +75,6 @@ public final class RollbackState {
     this.ofDatabase = ofDatabase;
     this.changed = changed;
     this.stop = stop;
-    this.coldStarts = new ColdStartVouching(loop);
     this.hosts =
         new HostVouching(
             loop,
@@ -84,11 +86,11 @@ public final class RollbackState {
   }
 
   /** Says that a shard has been fenced, and may not confirm until it has a word. */
-  public void awaitsWord(int shard, long coldStart) {
+  public void awaitsWord(int shard) {
     if (ofDatabase.getAsBoolean()) {
       hosts.opens(shard);
     } else {
-      coldStarts.await(shard, coldStart);
+      untrusted.set(shard);
     }
     if (firstWaitAtMs == Long.MAX_VALUE) {
       firstWaitAtMs = contentAtMs = loop.millis();
@@ -99,21 +101,21 @@ public final class RollbackState {
 
   /** Says that the shard is trusted, or closed. */
   public void awaitsNoWord(int shard) {
-    coldStarts.await(shard, Store.NO_COLD_START);
+    untrusted.clear(shard);
   }
 
-  /** Whether an operator or a host has spoken for the shard, as of a cold start if it has any. */
-  public boolean vouchedFor(int shard, long coldStart) {
-    return hosts.vouchesFor(shard) || coldStarts.vouchedFor(coldStart);
+  /** Whether a host has spoken for a shard of a database. */
+  public boolean vouchedFor(int shard) {
+    return hosts.vouchesFor(shard);
   }
 
   /** Whether a host that saw Tern's own store blank has spoken for shards not yet trusted once. */
   public boolean vouchedForFounding() {
-    return coldStarts.vouchedForFounding();
+    return founded;
   }
 
-  public long vouchedAtMs(int shard, long coldStart) {
-    return Math.max(hosts.vouchedAtMs(shard), coldStarts.vouchedAtMs(coldStart));
+  public long vouchedAtMs(int shard) {
+    return hosts.vouchedAtMs(shard);
   }
 
   /** Whether the store is a database, for some shard of which this host does not vouch. */
@@ -129,23 +131,6 @@ public final class RollbackState {
   /** Says that this host has been told the mark of such a shard by an epoch that is trusted. */
   public void holdsMarkOf(int shard) {
     hosts.holdsMarkOf(shard);
-  }
-
-  /** Takes an operator's word for every shard, and that witnesses which are away may stay so. */
-  public void vouch() {
-    Vouch word = new Vouch(self, database.runs());
-    heard(word);
-    neighbours().forEach(it -> network.peer(it).send(word));
-    if (ofDatabase.getAsBoolean()) {
-      hosts.vouchForAll();
-      startTicking();
-    }
-    loop.execute(changed);
-  }
-
-  void heard(Vouch word) {
-    database.vouch(word.runs());
-    coldStarts.vouchForAwaited();
   }
 
   public DatabaseWitnesses databaseWitnesses() {
@@ -204,8 +189,8 @@ public final class RollbackState {
     if (theirs.region() != chart.region()) {
       return;
     }
-    coldStarts.vouchFor(theirs.coldStarts());
-    boolean knowsMore = coldStarts.vouched().size() > theirs.coldStarts().size();
+    founded |= theirs.founded();
+    boolean knowsMore = founded && !theirs.founded();
     if (ofDatabase.getAsBoolean()) {
       knowsMore = hosts.heard(theirs);
       startTicking();
@@ -243,14 +228,14 @@ public final class RollbackState {
   }
 
   private void attend() {
-    boolean founded = chart.founder() && firstWaitAtMs <= loop.millis() - FOUNDER_ASKS_MS;
+    boolean sawBlank = chart.founder() && firstWaitAtMs <= loop.millis() - FOUNDER_ASKS_MS;
     if (ofDatabase.getAsBoolean()) {
-      hosts.attend(founded);
+      hosts.attend(sawBlank);
       hosts.unheard(ASKED_AT_ONCE).forEach(this::ask);
-    } else if (founded) {
-      coldStarts.vouchForFounding();
+    } else {
+      founded |= sawBlank;
     }
-    boolean waits = coldStarts.waits() || hosts.waits();
+    boolean waits = !untrusted.isEmpty() || hosts.waits();
     warnIfLong(waits);
     if (stopped() || waits || doubtsDatabase()) {
       List<Address> others = neighbours();
@@ -293,7 +278,7 @@ public final class RollbackState {
                 question,
                 answers,
                 hosts.vouched(),
-                coldStarts.vouched(),
+                founded,
                 evidence));
   }
 }

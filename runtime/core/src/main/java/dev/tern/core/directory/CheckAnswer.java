@@ -21,7 +21,7 @@ public sealed interface CheckAnswer {
   /** The latest topology that a region's coordinator knows. */
   record KnownTopology(long round, int region, Topology topology) implements CheckAnswer {}
 
-  /** An operator's word that the directory has not gone back. */
+  /** An operator's word, which only the logs of disk formats 6 and 7 hold. */
   record Vouched(long round) implements CheckAnswer {}
 
   record Name(ActorId actor, Location location) {

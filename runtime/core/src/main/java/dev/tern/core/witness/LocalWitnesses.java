@@ -213,10 +213,6 @@ final class LocalWitnesses {
   /** Returns whether the set is still to change, or to be heard. */
   private boolean attendToSet() {
     current();
-    if (lacksMembers() && region.absenteesWaived()) {
-      set.keepOnly(nodes.values());
-      regroup();
-    }
     if (tooFew != lacksMembers()) {
       tooFew = !tooFew;
       region.lacks(shard.number(), tooFew);

@@ -117,7 +117,7 @@ final class RollbackDetector implements ShardWitnesses {
       shard.run(then);
     } else {
       opening = then;
-      cluster.storeTrust().awaitsWord(shard.number(), coldStart);
+      cluster.storeTrust().awaitsWord(shard.number());
     }
     attend();
   }
@@ -125,7 +125,7 @@ final class RollbackDetector implements ShardWitnesses {
   @Override
   public boolean trusted() {
     if (!trusted) {
-      long vouchedAtMs = cluster.storeTrust().vouchedAtMs(shard.number(), coldStart);
+      long vouchedAtMs = cluster.storeTrust().vouchedAtMs(shard.number());
       if (witnessed() && heardEnough(Math.max(askedAtMs, vouchedAtMs))) {
         trust();
       }
@@ -503,7 +503,7 @@ final class RollbackDetector implements ShardWitnesses {
   }
 
   private boolean vouchedFor() {
-    return cluster.storeTrust().vouchedFor(shard.number(), coldStart)
+    return cluster.storeTrust().vouchedFor(shard.number())
         || (!local.ofDatabase() && (trusted || answeredEnough || newlyFounded()));
   }
 

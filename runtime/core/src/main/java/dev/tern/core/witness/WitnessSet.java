@@ -4,7 +4,6 @@ import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.StoreKeys;
-import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -68,13 +67,6 @@ final class WitnessSet {
     Predicate<String> counts = answered.and(holdsMark);
     return (most(names, counts) || names.stream().allMatch(answered))
         && (most(former, counts) || former.stream().allMatch(answered));
-  }
-
-  /** Forgets all but these nodes, on an operator's word. */
-  void keepOnly(Collection<String> present) {
-    names = names.stream().filter(present::contains).toList();
-    former = former.stream().filter(present::contains).toList();
-    unsaved = true;
   }
 
   /** Whether the names that the shard has, or is storing, are not the ones that it works by. */

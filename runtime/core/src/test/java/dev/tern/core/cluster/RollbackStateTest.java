@@ -1,5 +1,6 @@
 package dev.tern.core.cluster;
 
+import java.util.BitSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.core.cluster.ClusterMessage.Trust;
@@ -27,8 +28,8 @@ final class RollbackStateTest {
     world.serving("b", 1, 1);
     Host woken = new Host(sleeper);
     woken.assign(1, other);
-    woken.trust.awaitsWord(0, Store.NO_COLD_START);
-    woken.trust.vouch();
+    woken.trust.awaitsWord(0);
+    woken.trust.vouchFor(0);
     Member now = restarted ? new Member(other.address(), 30, "other", "zone") : other;
 
     woken.loop.pause(10_000);
@@ -37,7 +38,7 @@ final class RollbackStateTest {
     new Host(now).assign(2, now);
     world.run(2000);
 
-    assertThat(woken.trust.vouchedFor(0, Store.NO_COLD_START)).isEqualTo(!restarted);
+    assertThat(woken.trust.vouchedFor(0)).isEqualTo(!restarted);
   }
 
   @Test
@@ -46,12 +47,15 @@ final class RollbackStateTest {
     world.serving("b", 1, 1);
     Host idle = new Host(sleeper);
     idle.assign(1, other);
-    idle.trust.vouch();
+    BitSet first = new BitSet();
+    first.set(0);
+    idle.trust.heard(new Trust(other.address(), other.run(), 1, 1, 0, 0, first, false, ""));
+    assertThat(idle.trust.vouchedFor(0)).isTrue();
 
     idle.loop.pause(10_000);
     world.run(12_000);
 
-    assertThat(idle.trust.vouchedFor(0, Store.NO_COLD_START)).isFalse();
+    assertThat(idle.trust.vouchedFor(0)).isFalse();
   }
 
   @ParameterizedTest

@@ -68,20 +68,15 @@ public interface OperatorApi {
   /** Lifts one of the region's bans by its id, or "all". */
   CompletableFuture<Progress> releaseBan(String id);
 
-  CompletableFuture<Progress> declareGone(Address node);
-
-  /** Takes that word to every node that waits for it, unless it answers. Ask until it is done. */
-  CompletableFuture<Progress> declareGoneEverywhere(Address node);
+  /**
+   * Has every group stop waiting for a node, unless it answers. Ask until it is done.
+   *
+   * @param fenced whether its power has been cut. If not, this only checks that a group waits.
+   */
+  CompletableFuture<Progress> declareGone(Address node, boolean fenced);
 
   /** Founds the region's store, unless it has one. */
   CompletableFuture<Progress> init();
-
-  /**
-   * An operator's word that the region's store is no old copy, while no other region can say.
-   *
-   * @param notLost and that it has not been declared lost, if the directory cannot say
-   */
-  CompletableFuture<Progress> vouch(boolean notLost);
 
   /** False from the node's start until it is fit to answer calls in time. */
   boolean warm();

@@ -185,19 +185,13 @@ final class OperatorRoutes {
     return respond(operations.init(), OperatorRoutes::tell);
   }
 
-  CompletableFuture<Response> vouch(RequestTarget target) {
-    target.allowOnly(List.of("not_lost"));
-    boolean notLost = "true".equals(target.parameters().get("not_lost"));
-    return respond(operations.vouch(notLost), OperatorRoutes::tell);
-  }
-
   CompletableFuture<Response> declareGone(RequestTarget target) {
-    target.allowOnly(List.of("node", "everywhere"));
-    boolean everywhere = "true".equals(target.parameters().get("everywhere"));
+    target.allowOnly(List.of("node", "fenced"));
+    boolean fenced = "true".equals(target.parameters().get("fenced"));
     try {
       var node = ValueParsers.address(target.parameters().getOrDefault("node", ""), region);
       return respond(
-          everywhere ? operations.declareGoneEverywhere(node) : operations.declareGone(node),
+          operations.declareGone(node, fenced),
           OperatorRoutes::tell);
     } catch (IllegalArgumentException e) {
       throw BadRequest.malformed("the parameter node: " + e.getMessage());

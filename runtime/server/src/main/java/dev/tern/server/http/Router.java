@@ -204,7 +204,6 @@ final class Router {
         yield CompletableFuture.completedFuture(actors.mintKey());
       }
       case "/v1/admin/region/leave" -> operator.leaveRegion(target);
-      case "/v1/admin/region/vouch" -> operator.vouch(target);
       case "/v1/admin/node/drain" -> operator.drainNode(target);
       case "/v1/admin/node/evict" -> operator.evictIdle(target);
       case "/v1/admin/quarantine/release" -> operator.releaseBan(target);

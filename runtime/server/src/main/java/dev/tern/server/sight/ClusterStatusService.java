@@ -91,8 +91,8 @@ public final class ClusterStatusService {
   }
 
   /** See {@link GoneBroadcast#tell}. */
-  public CompletableFuture<Integer> declareGone(Address node) {
-    return gone.tell(node);
+  public CompletableFuture<Integer> declareGone(GoneWord word) {
+    return gone.tell(word);
   }
 
   /** See {@link PurgeBroadcast}. */

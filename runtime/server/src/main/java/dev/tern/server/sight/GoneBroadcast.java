@@ -14,17 +14,12 @@ import java.util.stream.Stream;
 
 /** Takes an operator's word that a node is gone to every replica, if any is waiting for it. */
 final class GoneBroadcast {
-  /**
-   * @param binding false only to find out whether any node waits
-   */
-  private record Word(Address gone, boolean binding) {}
-
   /** Each is answered with how many nodes were waiting. */
-  private static final StatusRpc.Topic<Word, Integer> TO_REGION =
-      new StatusRpc.Topic<>(35, Word.class, Integer.class);
+  private static final StatusRpc.Topic<GoneWord, Integer> TO_REGION =
+      new StatusRpc.Topic<>(35, GoneWord.class, Integer.class);
 
-  private static final StatusRpc.Topic<Word, Integer> TO_NODE =
-      new StatusRpc.Topic<>(36, Word.class, Integer.class);
+  private static final StatusRpc.Topic<GoneWord, Integer> TO_NODE =
+      new StatusRpc.Topic<>(36, GoneWord.class, Integer.class);
 
   private final Endpoint loop;
   private final RemoteRegionPoller regions;
@@ -44,17 +39,18 @@ final class GoneBroadcast {
         TO_NODE,
         word -> {
           Collection<ReplicaHealth> replicas = subject.replicas().get().values();
-          boolean waits = replicas.stream().anyMatch(it -> it.awaits(word.gone()));
+          boolean waits = replicas.stream().anyMatch(it -> it.awaits(word.node()));
           // One that runs reopens as its group goes on, and would wait in its turn.
-          if (word.binding() && !replicas.isEmpty()) {
-            declareGone.accept(word.gone());
+          if (word.fenced() && !replicas.isEmpty()) {
+            declareGone.accept(word.node());
           }
           return completedFuture(waits ? 1 : 0);
         });
   }
 
   /** Answers with how many nodes were waiting for it, and fails if it runs. Any thread may ask. */
-  CompletableFuture<Integer> tell(Address gone) {
+  CompletableFuture<Integer> tell(GoneWord word) {
+    Address gone = word.node();
     return loop.submit(() -> regions.answers(gone))
         .thenCompose(Function.identity())
         .thenCompose(
@@ -63,16 +59,16 @@ final class GoneBroadcast {
                 throw new IllegalArgumentException(
                     gone.node() + " is running; mend its network, or switch it off first");
               }
-              return spread(new Word(gone, false));
+              return spread(new GoneWord(gone, false));
             })
         .thenCompose(
             waiting ->
-                waiting == 0
-                    ? completedFuture(0)
-                    : spread(new Word(gone, true)).thenApply(_ -> waiting));
+                waiting == 0 || !word.fenced()
+                    ? completedFuture(waiting)
+                    : spread(word).thenApply(_ -> waiting));
   }
 
-  private CompletableFuture<Integer> spread(Word word) {
+  private CompletableFuture<Integer> spread(GoneWord word) {
     return regions
         .askAllThatRun(TO_REGION, word)
         .thenApply(words -> sum(words.stream().map(RemoteRegionPoller.Word::answer)));

@@ -222,23 +222,13 @@ final class ScriptedNode implements Routes, OperatorApi, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<Progress> declareGoneEverywhere(Address node) {
-    return declareGone(node);
-  }
-
-  @Override
-  public CompletableFuture<Progress> declareGone(Address node) {
+  public CompletableFuture<Progress> declareGone(Address node, boolean fenced) {
     return CompletableFuture.completedFuture(new Progress(true, node.toString()));
   }
 
   @Override
   public CompletableFuture<Progress> init() {
     return CompletableFuture.completedFuture(new Progress(true, "founded"));
-  }
-
-  @Override
-  public CompletableFuture<Progress> vouch(boolean notLost) {
-    return CompletableFuture.completedFuture(new Progress(true, "accepted"));
   }
 
   @Override

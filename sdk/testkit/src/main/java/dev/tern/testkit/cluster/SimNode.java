@@ -120,7 +120,7 @@ public final class SimNode {
     if (process.alive() || region.destroyed()) {
       return;
     }
-    if (region.nodes().stream().noneMatch(it -> it.process.alive())) {
+    if (!region.storeIsApart && region.nodes().stream().noneMatch(it -> it.process.alive())) {
       region.store().coldStart(); // Its replicas would have been on these nodes.
     }
     process = newProcess();
@@ -229,12 +229,6 @@ public final class SimNode {
   /** Whether it runs, and knows that its region's store has gone back. */
   public boolean stoppedForItsStore() {
     return process.alive() && loops.getFirst().membership().storeTrust().stopped();
-  }
-
-  /** Gives an operator's word that the region's store is no old copy. */
-  public void vouch() {
-    Run first = loops.getFirst();
-    first.loop().execute(first.membership()::vouch);
   }
 
   /** Makes a call as the node does for an operator. If the node is down or dies, nobody answers. */

@@ -18,6 +18,7 @@ public final class SimRegion {
   final SimCluster cluster;
   final RegionShape shape;
   final int port;
+  boolean storeIsApart;
   private final SimStore store;
   private final SimRegion machines;
   private final List<SimNode> nodes = new ArrayList<>();
@@ -63,6 +64,11 @@ public final class SimRegion {
 
   public SimStore store() {
     return store;
+  }
+
+  /** From now on its store is on other machines, and so runs on while all its hosts restart. */
+  public void keepStoreApart() {
+    storeIsApart = true;
   }
 
   public List<SimNode> nodes() {

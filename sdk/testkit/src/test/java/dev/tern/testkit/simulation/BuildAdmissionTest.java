@@ -84,13 +84,13 @@ final class BuildAdmissionTest {
   @Test
   void soItDoesInARegionThatIsCutOffAndWhoseNodesRememberNothing() {
     cluster.links().add(westAlone);
+    west.keepStoreApart();
     west.nodes().forEach(SimNode::forgetBuild);
 
     restart(build(CARELESS), west.nodes());
     assertThat(west.nodes()).allMatch(node -> node.refusal().contains("Vault.gold"));
 
     restart(build(FIRST), west.nodes());
-    west.nodes().forEach(SimNode::vouch);
     assertThat(earnInAll(0)).containsOnly(10_000L);
   }
 
@@ -159,9 +159,9 @@ final class BuildAdmissionTest {
   void aNodeMayRestartOnTheNarrowBuildThatItRanButNotGoBackToIt() {
     restart(build(WIDER), east.nodes());
     cluster.links().add(westAlone);
+    west.keepStoreApart();
 
     restart(build(FIRST), cluster.nodes());
-    west.nodes().forEach(SimNode::vouch);
 
     assertThat(earnInAll(0)).containsOnly(10_000L);
     assertThat(east.nodes().getFirst().refusal()).contains("Vault.gold is stored as long");

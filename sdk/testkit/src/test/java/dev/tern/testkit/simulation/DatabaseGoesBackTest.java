@@ -165,16 +165,15 @@ final class DatabaseGoesBackTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
-  void orUntilAnOperatorHasVouchedWhichOutlastsARestart(int loops) {
+  void orUntilNewNodesHaveTakenTheirNames(int loops) {
     DatabaseRegion it = new DatabaseRegion(3, loops);
-    SimNode last = it.hostOfPurse();
-    it.others().forEach(SimNode::crash);
+    List<SimNode> dead = it.others();
+    dead.forEach(SimNode::crash);
     it.world.runForMs(10_000);
-    last.vouch();
-    it.world.runForMs(1000);
-    it.confirm(3);
-    last.losePower();
-    last.start();
+    assertThat(it.append(3)).isInstanceOf(Answer.Refused.class);
+
+    dead.forEach(SimNode::forgetMarks);
+    dead.forEach(SimNode::start);
     it.world.runForMs(10_000);
 
     it.confirm(4);
@@ -248,42 +247,5 @@ final class DatabaseGoesBackTest {
     it.world.runForMs(10_000);
 
     assertThat(confirmed && it.look() instanceof Answer.Confirmed).isFalse();
-  }
-
-  /** Rule 3 of the fault model (S164): the three see what they saw in the case above. */
-  @Test
-  void threeThatAnOperatorHadStruckOffCannotKnowUntilOneOfTheTwoIsBack() {
-    DatabaseRegion it = new DatabaseRegion(5);
-    SimNode host = startOnlyThreeThatWereStruckOff(it);
-    assertThat(it.look()).isInstanceOf(Answer.Confirmed.class);
-    assertThat(it.log()).containsExactly(1L, 2L);
-
-    host.start();
-    it.assertStops();
-  }
-
-  @Test
-  @ExpectedToFail("S164")
-  void andByThreeThatAnOperatorHadStruckOff() {
-    DatabaseRegion it = new DatabaseRegion(5);
-    startOnlyThreeThatWereStruckOff(it);
-
-    assertThat(it.look()).isNotInstanceOf(Answer.Confirmed.class);
-  }
-
-  private static SimNode startOnlyThreeThatWereStruckOff(DatabaseRegion it) {
-    SimNode host = it.hostOfPurse();
-    List<SimNode> three = it.others().subList(0, 3);
-    three.forEach(SimNode::crash);
-    it.world.runForMs(10_000);
-    SimStore.Copy late = it.region.store().copy();
-    host.vouch();
-    it.world.runForMs(5000);
-    it.confirm(3);
-    it.region.nodes().forEach(SimNode::losePower);
-    it.region.store().putBack(late);
-    three.forEach(SimNode::start);
-    it.world.runForMs(10_000);
-    return host;
   }
 }

@@ -36,7 +36,6 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The directory of three regions starts cold, and its log may lack its last entries (G160). */
 final class DirectoryGoesBackTest {
@@ -213,7 +212,7 @@ final class DirectoryGoesBackTest {
     assertThat(once(east, SingleProbeRef.Requests.look("bo")))
         .isNotInstanceOf(Answer.Confirmed.class);
     assertThat(nodeOf(east).ready()).isTrue();
-    assertThat(nodeOf(east).status().directoryWait()).contains("waits for south to", "tern vouch");
+    assertThat(nodeOf(east).status().directoryWait()).contains("waits for south to", "tern promote");
 
     cluster.links().remove(cut);
     assertThat(append(east, "bo", 1)).containsExactly(1L);
@@ -223,34 +222,20 @@ final class DirectoryGoesBackTest {
   }
 
   @Test
-  void anOperatorsWordEndsThatWaitAndNoLaterOne() {
-    coldStartWithout(south);
-    nodeOf(west).vouch();
-    assertThat(append(east, "bo", 1)).containsExactly(1L);
-
-    directory.coldStart();
-    assertThat(world.runUntil(() -> !directory.check().unfinished(), 20_000)).isFalse();
-  }
-
-  @Test
-  @ExpectedToFail("G160")
-  void thatWordDoesNotGiveAwayANameOfTheAbsentRegion() {
+  void noNameOfTheAbsentRegionIsGivenAwayHoweverLongItIsAway() {
     append(south, "ana", 1);
-    coldStartWithout(south);
+    SimLinks.Cut cut = coldStartWithout(south);
     directory.goBackTo(beforeNanos);
-    world.runForMs(8000);
-    nodeOf(west).vouch();
-    insist(east, SingleProbeRef.Requests.look("bo"));
+    world.runForMs(120_000);
+    assertThat(once(east, SingleProbeRef.Requests.look("ana")))
+        .isNotInstanceOf(Answer.Confirmed.class);
 
-    Answer meanwhile = once(east, SingleProbeRef.Requests.append("ana", 2, 0));
-
-    if (meanwhile instanceof Answer.Confirmed) {
-      assertThat(logIn(meanwhile)).containsExactly(1L, 2L);
-    }
+    cluster.links().remove(cut);
+    assertThat(append(east, "ana", 2)).containsExactly(1L, 2L);
   }
 
   @Test
-  void soDoesTheRestoreOfTheRegionAndAnActorThatHadLeftItStaysOne() {
+  void theRestoreOfTheRegionEndsThatWaitAndAnActorThatHadLeftItStaysOne() {
     append(south, "ana", 1);
     insist(west, SingleProbeRef.Requests.append("ana", 2, 0).withMoveHere());
     // From here on the west has a position that the log will hold.

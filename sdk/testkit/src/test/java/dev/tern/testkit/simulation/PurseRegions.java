@@ -93,6 +93,19 @@ final class PurseRegions {
     world.runForMs(10_000);
   }
 
+  /** The first region forgets an update of which only this one has heard, and is cut from it. */
+  void goBackUnknownToAllBut(SimRegion witness) {
+    SimRegion first = region(0);
+    SimStore.Copy old = first.store().copy();
+    regions.stream().skip(1).filter(it -> it != witness).forEach(it -> sever(first, it));
+    assertThat(append(first)).isInstanceOf(Answer.Confirmed.class);
+    world.runForMs(3000);
+    first.nodes().forEach(SimNode::losePower);
+    heal();
+    cutOff(witness);
+    restartOn(first, old);
+  }
+
   /** Of another actor in its shard. */
   static String keyBesideThePurse() {
     return Stream.iterate(0, it -> it + 1)

@@ -84,9 +84,9 @@ final class SealTest {
 
     SimLinks.Cut apart = cutHosts("east", "west");
     staleTopology = beforeTheLeave;
+    scenario.west.keepStoreApart();
     node.start();
     assertThat(scenario.cluster.awaitReady(10_000)).isTrue();
-    node.vouch();
     scenario.world.runForMs(1000);
     assertThat(node.status().topology()).isEqualTo(beforeTheLeave);
     tryAppend(scenario.inWest, key, 2, confirmed);

@@ -21,7 +21,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The west's store is put back to a copy that holds only the first update of a purse. */
 final class StoreGoesBackTest {
@@ -43,7 +42,7 @@ final class StoreGoesBackTest {
     restartOn(old);
 
     assertStopped();
-    assertThat(west.status().problem()).contains("east saw shard", "tern lose");
+    assertThat(west.status().problem()).contains("east saw shard", "run 'tern promote'. Only if", "tern lose");
   }
 
   @Test
@@ -129,7 +128,7 @@ final class StoreGoesBackTest {
     assertThat(scenario.settled(scenario.inWest, append(2))).isInstanceOf(Answer.Refused.class);
     assertThat(shared).singleElement().isInstanceOf(Answer.Tentative.class);
     assertThat(west.ready()).isTrue();
-    assertThat(west.status().problem()).contains("tern vouch");
+    assertThat(west.status().problem()).contains("mend the links", "tern promote");
 
     scenario.heal();
     scenario.world.runForMs(8000);
@@ -138,29 +137,21 @@ final class StoreGoesBackTest {
     assertThat(west.status().problem()).isNull();
   }
 
-  @Test
-  void anOperatorsWordLetsItConfirm() {
-    scenario.partition();
-    restartOn(store.copy());
-    west.vouch();
-
-    assertThat(log(scenario.inWest)).containsExactly(1L);
-  }
-
+  /** With four regions it goes on without one, which here is the only one that had heard. */
   @Test
   void writingPastTheMarkDoesNotHideThatTheStoreWentBack() {
-    confirm(scenario.inWest, append(2));
-    scenario.partition();
-    restartOn(old);
-    west.vouch();
-    for (long tag = 3; tag < 10; tag++) {
-      confirm(scenario.inWest, append(tag));
+    PurseRegions it = new PurseRegions(4, 1, false);
+    SimRegion home = it.region(0);
+    it.goBackUnknownToAllBut(it.region(1));
+    for (int i = 0; i < 7; i++) {
+      assertThat(it.append(home)).isInstanceOf(Answer.Confirmed.class);
     }
-    restartOn(store.copy());
-    scenario.heal();
-    scenario.world.runForMs(5000);
+    it.restart(home);
+    it.heal();
+    it.world.runForMs(5000);
 
-    assertStopped();
+    assertThat(it.append(home)).isInstanceOf(Answer.Refused.class);
+    assertThat(home.nodes()).allMatch(SimNode::stoppedForItsStore);
   }
 
   /** Rule 3 of the fault model (K7): no trace is left, so this is a power cut like any other. */
@@ -169,14 +160,6 @@ final class StoreGoesBackTest {
     Answer read = readInAnOnlyRegionThatWentBack();
     assertThat(read).isInstanceOf(Answer.Confirmed.class);
     assertThat(Objects.requireNonNull(HistoryRecorder.sight(read)).log()).containsExactly(1L);
-  }
-
-  @Test
-  @ExpectedToFail("K7")
-  void theOnlyRegionOfAClusterConfirmsNoOldState() {
-    if (readInAnOnlyRegionThatWentBack() instanceof Answer.Confirmed read) {
-      assertThat(Objects.requireNonNull(HistoryRecorder.sight(read)).log()).containsExactly(1L, 2L);
-    }
   }
 
   private Answer readInAnOnlyRegionThatWentBack() {

@@ -68,23 +68,6 @@ final class WarmFailoverTest {
   }
 
   @Test
-  void anOperatorsWordToOneHostOutlastsFailoversButNotTheNextColdStart() {
-    it.cutOff(west);
-    it.restart(west);
-    SimNode host = it.hostOfPurse(west);
-    west.nodes().stream().filter(node -> node != host).findFirst().orElseThrow().vouch();
-    it.world.runForMs(2000);
-    host.crash();
-    it.world.runForMs(2000);
-    assertThat(it.append(west)).isInstanceOf(Answer.Confirmed.class);
-
-    west.store().coldStart();
-    assertThat(it.append(west)).isNotInstanceOf(Answer.Confirmed.class);
-    it.world.runForMs(10_000);
-    assertThat(it.append(west)).isInstanceOf(Answer.Refused.class);
-  }
-
-  @Test
   void idleShardsAreCheckedAlongWithThoseThatAreInUse() {
     SimNode host = it.hostOfPurse(west);
     west.nodes().stream().filter(node -> node != host).forEach(SimNode::stop);
@@ -154,18 +137,17 @@ final class WarmFailoverTest {
   }
 
   @Test
-  void aRegionThatTheWordPassedOverIsToldNoMarkAfterAFailoverUntilItHasAnswered() {
+  void aRegionThatWasPassedOverIsToldNoMarkAfterAFailoverUntilItHasAnswered() {
+    it.add(1);
+    it.add(1);
+    assertThat(it.cluster.awaitReady(20_000)).isTrue();
+    it.world.runForMs(5000);
     String neighbour = PurseRegions.keyBesideThePurse();
     Request forwarded = SingleProbeRef.Requests.look(neighbour);
     it.ask(west, SingleProbeRef.Requests.append(neighbour, 1, 0));
     it.ask(east, forwarded.withMoveHere());
     it.world.runForMs(2000);
-    SimStore.Copy old = west.store().copy();
-    assertThat(it.moveTo(east)).isInstanceOf(Answer.Confirmed.class);
-    it.cutOff(west);
-    it.restartOn(west, old);
-    west.nodes().getFirst().vouch();
-    it.world.runForMs(2000);
+    it.goBackUnknownToAllBut(east);
     it.hostOfPurse(west).crash();
     it.world.runForMs(2000);
     assertThat(it.append(west)).isInstanceOf(Answer.Confirmed.class);

@@ -74,7 +74,7 @@ final class WitnessSetTest {
   }
 
   @Test
-  void anOperatorsWordToOneNodeLetsEveryHostGoOnWithoutThoseThatAreGone() {
+  void newNodesUnderTheNamesOfThoseThatAreGoneLetEveryHostGoOn() {
     DatabaseRegion it = new DatabaseRegion(5, 2);
     List<SimNode> others = it.others();
     others.subList(0, 3).forEach(SimNode::crash);
@@ -82,8 +82,9 @@ final class WitnessSetTest {
     assertThat(it.append(3)).isInstanceOf(Answer.Refused.class);
     assertThat(others.getLast().status().problem()).isEqualTo(DatabaseWitnesses.TOO_FEW);
 
-    others.getLast().vouch();
-    it.world.runForMs(1000);
+    others.subList(0, 3).forEach(SimNode::forgetMarks);
+    others.subList(0, 3).forEach(SimNode::start);
+    it.world.runForMs(10_000);
 
     for (int i = 0; i < 50; i++) {
       assertThat(it.ask(SingleProbeRef.Requests.append("key-" + i, 1, 0)))

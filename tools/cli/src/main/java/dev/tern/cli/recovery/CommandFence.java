@@ -1,5 +1,6 @@
 package dev.tern.cli.recovery;
 
+import dev.tern.core.port.Address;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.tern.recovery.RecoveryFailed;
@@ -10,27 +11,39 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** Fences by the operator's own program. No shell reads the names that it is given. */
-record CommandFence(String cluster, FenceConfig config) implements RegionFence {
+/** Fences by the operator's own programs. No shell reads the names that they are given. */
+public record CommandFence(String cluster, FenceConfig config) implements RegionFence {
   @Override
   public CompletableFuture<Void> powerOff(String region) {
     CompletableFuture<Void> off = new CompletableFuture<>();
     return off.completeAsync(
         () -> {
-          run(region, off);
+          if (!(config.command() instanceof Path program)) {
+            throw notFenced(
+                region,
+                "the configuration has no fence.command, which names a program that powers the region's machines off, as does deploy/fence/ec2.sh");
+          }
+          run(region, "fence.command", List.of(program.toString(), cluster, region), off);
           return null;
         },
         Thread::startVirtualThread);
   }
 
-  private void run(String region, CompletableFuture<Void> off) {
-    if (!(config.command() instanceof Path program)) {
+  /** Returns once the node's machine has lost its power, or throws {@link RecoveryFailed}. */
+  public void cutPower(Address node) {
+    if (!(config.nodeCommand() instanceof Path program)) {
       throw notFenced(
-          region,
-          "the configuration has no fence.command, which names a program that powers the region's machines off, as does deploy/fence/ec2.sh");
+          node.node(),
+          "the configuration has no fence.node_command, which names a program that cuts a machine's power");
     }
+    List<String> line = List.of(program.toString(), cluster, node.host(), "" + node.port());
+    run(node.node(), "fence.node_command", line, new CompletableFuture<>());
+  }
+
+  private void run(String fenced, String setting, List<String> line, CompletableFuture<Void> off) {
+    String program = line.getFirst();
     try {
-      Process process = new ProcessBuilder(program.toString(), cluster, region).inheritIO().start();
+      Process process = new ProcessBuilder(line).inheritIO().start();
       var _ =
           off.whenComplete(
               (_, _) -> {
@@ -41,18 +54,18 @@ record CommandFence(String cluster, FenceConfig config) implements RegionFence {
       if (!process.waitFor(config.limit().toMillis(), MILLISECONDS)) {
         kill(process);
         throw notFenced(
-            region,
+            fenced,
             "%s took over %d s, which is fence.limit_s"
                 .formatted(program, config.limit().toSeconds()));
       }
       if (process.exitValue() != 0) {
-        throw notFenced(region, program + " exited with " + process.exitValue());
+        throw notFenced(fenced, program + " exited with " + process.exitValue());
       }
     } catch (IOException e) {
-      throw notFenced(region, "fence.command cannot be run (" + e.getMessage() + ")");
+      throw notFenced(fenced, setting + " cannot be run (" + e.getMessage() + ")");
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
-      throw notFenced(region, "the wait for " + program + " was interrupted");
+      throw notFenced(fenced, "the wait for " + program + " was interrupted");
     }
   }
 
@@ -62,9 +75,9 @@ record CommandFence(String cluster, FenceConfig config) implements RegionFence {
     children.forEach(ProcessHandle::destroyForcibly);
   }
 
-  private static RecoveryFailed notFenced(String region, String why) {
+  private static RecoveryFailed notFenced(String fenced, String why) {
     return new RecoveryFailed(
         "%s is not fenced, so it may still confirm updates, and cannot be replaced: %s. Mend that, and repeat the command."
-            .formatted(region, why));
+            .formatted(fenced, why));
   }
 }

@@ -1,5 +1,6 @@
 package dev.tern.cli.acceptance;
 
+import dev.tern.local.NodeState;
 import static dev.tern.cli.acceptance.Patience.sleepMs;
 import static dev.tern.cli.acceptance.Patience.until;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -147,7 +148,7 @@ class EmptyDisksIT {
 
   @Test
   void whatOnlyTheDisksThatAreLeftHoldIsBackedUpAndRestored(@TempDir Path spare) {
-    up("--regions 3 --loops 1");
+    up("--regions 3 --loops 1 --no-standby");
     append("virginia-3", "backed up");
     cluster.run("backup --to " + spare.resolve("last"));
     append("virginia-3", "in no backup");
@@ -192,10 +193,8 @@ class EmptyDisksIT {
     cluster.run("fault start oregon-1");
 
     // For all that oregon can tell, its disk is from before the log was handed to frankfurt.
-    until("the wait", () -> cluster.attempt("status").output(), it -> it.contains("tern vouch"));
+    until("the wait", () -> cluster.attempt("status").output(), it -> it.contains("it is not an old copy"));
     assertThat(at("oregon-1").entries("log")).matches(it -> !it.served(), "not served");
-    cluster.run("vouch oregon-1 --not-lost");
-    assertThat(entries("oregon-1")).containsExactly("at home");
     until("oregon-1 to be ready", () -> get("oregon-1", "/readyz").statusCode(), it -> it == 200);
     assertThat(get("oregon-1", "/readyz").body()).contains("directory is ASKING", "frankfurt");
     assertThat(get("oregon-1", "/readyz?strict=true").statusCode()).isEqualTo(503);
@@ -208,6 +207,33 @@ class EmptyDisksIT {
 
     cluster.run("fault heal");
     until("a vote", () -> get("oregon-1", "/readyz?strict=true").statusCode(), it -> it == 200);
+    assertThat(entries("oregon-1")).containsExactly("at home");
+  }
+
+  @Test
+  void ifThatRegionNeverReturnsItsNodeIsFencedAndItIsPromoted() {
+    up("--regions 3 --nodes 1");
+    append("oregon-1", "at home");
+    until(
+        "a marked append",
+        () -> at("frankfurt-1").update("SingleLog/far/appendSurviving", "abroad"),
+        Reply::served);
+    cluster.run("fault cut frankfurt");
+    cluster.powerOff("oregon-1");
+    cluster.run("fault start oregon-1");
+    until("the wait", () -> cluster.attempt("status").output(), it -> it.contains("tern gone"));
+    assertThat(cluster.attempt("gone virginia-1").output()).contains("is running");
+
+    cluster.run("gone frankfurt-1");
+    assertThat(cluster.local().node("frankfurt-1").state()).isEqualTo(NodeState.STOPPED);
+    assertThat(cluster.attempt("lose frankfurt --accept-data-loss").output())
+        .contains("Run 'tern promote frankfurt' instead");
+    cluster.run("promote frankfurt --accept-unshipped-loss");
+
+    assertThat(entries("oregon-1")).containsExactly("at home");
+    assertThat(until("a read", () -> at("oregon-1").entries("far"), Reply::served).entries())
+        .contains("abroad");
+    until("a new name", () -> at("oregon-1").append("unclaimed", "x"), Reply::served);
   }
 
   private void up(String shape) {

@@ -26,7 +26,7 @@ class FenceIT {
   @Test
   void aRegionIsReplacedOnlyOnceItIsFencedAndThenConfirmsNothing(@TempDir Path spare) {
     cluster.run(
-        "up --regions 3 --nodes 1 --heap-mib 384 --base-port " + ClusterSpec.freeBasePort());
+        "up --regions 3 --nodes 1 --heap-mib 384 --no-standby --base-port " + ClusterSpec.freeBasePort());
     until("an append", () -> in("oregon").append("log", "saved"), Reply::served);
     cluster.run("backup --to " + spare.resolve("backup"));
     cluster.run("fault cut oregon");
@@ -44,16 +44,13 @@ class FenceIT {
 
     cluster.run("fault start oregon-1");
     cluster.local().awaitReady("oregon-1");
-    assertThat(cluster.attempt("vouch oregon-1 --wait-s 3").output())
-        .contains("--not-lost", "Not done");
     assertThat(in("oregon").append("log", "forked")).matches(it -> !it.served(), "not served");
 
     cluster.run("fault heal");
     until(
         "oregon to hear",
-        () -> cluster.attempt("vouch oregon-1 --wait-s 3").output(),
-        it -> it.contains("this region has been declared lost"));
-    assertThat(cluster.attempt("vouch oregon-1 --not-lost").output()).contains("never serve");
+        () -> cluster.logOf("oregon-1"),
+        it -> it.contains("This region has been declared lost"));
     assertThat(in("oregon").append("log", "forked")).matches(it -> !it.served(), "not served");
 
     cluster.run("down");

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.local.ClusterSpec;
 import dev.tern.local.FileTrees;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -25,7 +24,7 @@ class OldStoreIT {
   }
 
   @Test
-  void aRegionConfirmsNothingUntilItIsVouchedForAndStopsOnceItIsShownToBeOld(@TempDir Path spare) {
+  void aRegionConfirmsNothingUntilTheOtherHasAnsweredAndStopsOnceItIsShownToBeOld(@TempDir Path spare) {
     cluster.run(
         "up --regions 2 --nodes 1 --heap-mib 384 --base-port " + ClusterSpec.freeBasePort());
     Path disk = cluster.local().node("virginia-1").dataDir();
@@ -35,22 +34,26 @@ class OldStoreIT {
 
     cluster.run("fault cut oregon");
     cluster.run("fault start virginia-1");
-    untilStatusSays("tern vouch");
+    untilStatusSays("it is not an old copy");
     assertThat(at("virginia-1").entries("log")).matches(it -> !it.served(), "not served");
-    assertThat(cluster.attempt("vouch virginia-1 --wait-s 3").output())
-        .contains("--not-lost", "Not done");
-    cluster.run("vouch virginia-1 --not-lost");
-    until("an append", () -> at("virginia-1").append("log", "new"), Reply::served);
     cluster.run("fault heal");
+    until("an append", () -> at("virginia-1").append("log", "new"), Reply::served);
     until("a move", () -> at("oregon-1").appendHere("log", "moved"), Reply::served);
 
     cluster.run("fault kill virginia-1");
     FileTrees.delete(disk);
     FileTrees.copy(spare.resolve("old"), disk);
     cluster.run("fault start virginia-1");
+    untilStatusSays("came back empty or as copies");
+    assertThat(at("virginia-1").entries("log")).matches(it -> !it.served(), "not served");
+
+    cluster.powerOff("virginia-1");
+    FileTrees.delete(disk);
+    FileTrees.copy(spare.resolve("old"), disk);
+    cluster.run("fault start virginia-1");
     untilStatusSays("store has gone back in time");
     assertThat(at("virginia-1").entries("log")).matches(it -> !it.served(), "not served");
-    assertThat(cluster.attempt("vouch virginia-1").output()).contains("tern lose");
+    assertThat(cluster.attempt("status").output()).contains("tern promote", "tern lose");
   }
 
   @Test
@@ -94,7 +97,7 @@ class OldStoreIT {
   @Test
   void noOtherRegionCreatesItsActorsAnew(@TempDir Path spare) throws IOException {
     runASecondDirectory(spare);
-    until("the claims", () -> logOf("virginia-1"), it -> it.contains("now has every name"));
+    until("the claims", () -> cluster.logOf("virginia-1"), it -> it.contains("now has every name"));
     assertThat(at("oregon-1").entries("log")).matches(it -> !it.served(), "not served");
   }
 
@@ -134,21 +137,13 @@ class OldStoreIT {
     until("a claim", () -> at("oregon-1").append("other", "first"), Reply::served);
 
     cluster.run("fault cut virginia");
-    cluster.run("fault kill virginia-1");
+    cluster.powerOff("virginia-1");
     revertInPlace(disk, spare.resolve("old"));
     cluster.run("fault start virginia-1");
     until("an append", () -> at("virginia-1").append("log", "apart"), Reply::served);
     cluster.run("fault heal");
     untilStatusSays("a second directory");
     return disk;
-  }
-
-  private String logOf(String node) {
-    try {
-      return Files.readString(cluster.local().node(node).log());
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 
   /** As a snapshot of a volume goes back. New files would show that they are copies. */

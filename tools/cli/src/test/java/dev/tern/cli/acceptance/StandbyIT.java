@@ -40,12 +40,6 @@ class StandbyIT {
     until("a secret", () -> erased.append("a secret").exceptionally(_ -> 0).join(), it -> it > 0);
     cluster.run("erase SingleLog/erased --wait 600");
     assertThat(cluster.filesWith("a secret")).isEmpty();
-    cluster.run("fault cut oregon");
-    until(
-        "a site that cannot rule out its promotion to refuse an operator's word",
-        () -> cluster.attempt("vouch oregon-1 --not-lost --wait-s 2"),
-        it -> it.exitCode() != 0 && it.output().contains("--not-lost is not enough"));
-    cluster.run("fault heal");
     // On a starved machine a standby may be given up for a while, and the command then changes
     // nothing.
     until("a promotion", this::promoteOrRestart, it -> it.exitCode() == 0);
@@ -58,7 +52,7 @@ class StandbyIT {
     cluster.local().awaitListening("oregon-1");
     until(
         "the old site to hear",
-        () -> cluster.attempt("vouch oregon-1 --wait-s 3").output(),
+        () -> cluster.logOf("oregon-1"),
         it -> it.contains("will never serve it again"));
     assertThat(oldSite.append("log", "forked")).matches(it -> !it.served(), "not served");
 

@@ -86,6 +86,19 @@ final class TestCluster implements AutoCloseable {
     return outcome.output;
   }
 
+  String logOf(String node) {
+    try {
+      return Files.readString(local().node(node).log());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Ends the node as a reboot of its machine does, so that nothing but its disk is left. */
+  void powerOff(String node) {
+    local().faults().fence(local().node(node).address().port());
+  }
+
   /** Those of the nodes' data folders. */
   List<String> filesWith(String text) throws IOException {
     List<String> grep = new ArrayList<>(List.of("grep", "-rlsF", text));

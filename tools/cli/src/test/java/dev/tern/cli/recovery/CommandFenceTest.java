@@ -1,5 +1,6 @@
 package dev.tern.cli.recovery;
 
+import dev.tern.core.port.Address;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -31,6 +32,19 @@ final class CommandFenceTest {
   }
 
   @Test
+  void aNodeIsFencedByItsOwnProgramAndNeverByTheRegions() throws IOException {
+    Path program = script("cut", "printf '%s|' \"$@\" >\"${0%/*}/seen\"");
+    Address node = new Address("oregon", "10.2.0.3", 7100, 0);
+
+    CommandFence ofRegions = new CommandFence("game", new FenceConfig(program, null, AMPLE));
+    assertThatThrownBy(() -> ofRegions.cutPower(node)).hasMessageContaining("fence.node_command");
+    assertThat(folder.resolve("seen")).doesNotExist();
+
+    new CommandFence("game", new FenceConfig(null, program, AMPLE)).cutPower(node);
+    assertThat(folder.resolve("seen")).hasContent("game|10.2.0.3|7100|");
+  }
+
+  @Test
   void onlyAProgramThatExitsWithZeroInTimeHasFenced() throws IOException {
     assertNotFenced(null, AMPLE, "no fence.command");
     assertNotFenced(folder.resolve("absent"), AMPLE, "cannot be run");
@@ -44,7 +58,7 @@ final class CommandFenceTest {
     Path program = script("slow", "cd \"${0%/*}\"; echo $$ >new; mv new pid; exec sleep 100");
     Path pid = folder.resolve("pid");
     var off =
-        new CommandFence("game", new FenceConfig(program, AMPLE.multipliedBy(2)))
+        new CommandFence("game", new FenceConfig(program, null, AMPLE.multipliedBy(2)))
             .powerOff("oregon");
     while (Files.notExists(pid)) {
       Thread.sleep(10);
@@ -113,7 +127,7 @@ final class CommandFenceTest {
   }
 
   private static void powerOff(@Nullable Path program, Duration limit, String region) {
-    new CommandFence("game", new FenceConfig(program, limit)).powerOff(region).join();
+    new CommandFence("game", new FenceConfig(program, null, limit)).powerOff(region).join();
   }
 
   private Path script(String name, String text) throws IOException {

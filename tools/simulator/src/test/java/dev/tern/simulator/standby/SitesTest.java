@@ -130,6 +130,48 @@ class SitesTest {
         .hasMessageContainingAll("home had a standby in abroad", "--without-standby");
   }
 
+  /** Neither wait takes an operator's word, so this is the way out of both. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aPromotionEndsTheWaitsOfTheDirectoryAndOfARegionThatHasRestarted(boolean isStandby) {
+    found(3);
+    SimRegion restarted = isStandby ? standby() : spare();
+    Request own = CoinJarRef.Requests.note(restarted.mintedKey("purse"), 1);
+    buy();
+    world.runForMs(1000);
+    home.destroyServers();
+    restarted.nodes().forEach(SimNode::losePower);
+    sites.cluster.directory().coldStart();
+    restarted.nodes().forEach(SimNode::start);
+    world.runForMs(15_000);
+    assertThat(ask(restarted, own)).isInstanceOf(Answer.Refused.class);
+    assertThat(sites.cluster.directory().check().unfinished()).isTrue();
+
+    promote(restarted, "home");
+    sites.await(() -> !sites.cluster.directory().check().unfinished(), "the directory's check");
+
+    assertThat(ask(restarted, own)).isInstanceOf(Answer.Confirmed.class);
+    assertThat(tags(restarted)).containsExactly(1);
+  }
+
+  @Test
+  void soDoesALossEndThatOfTheOnlyOtherRegion() {
+    found(2);
+    SimRegion restarted = standby();
+    Request own = CoinJarRef.Requests.note(restarted.mintedKey("purse"), 1);
+    home.destroyServers();
+    restarted.nodes().forEach(SimNode::losePower);
+    sites.cluster.directory().coldStart();
+    restarted.nodes().forEach(SimNode::start);
+    world.runForMs(15_000);
+    assertThat(ask(restarted, own)).isInstanceOf(Answer.Refused.class);
+
+    lose(restarted, "home");
+    world.runForMs(5000);
+
+    assertThat(ask(restarted, own)).isInstanceOf(Answer.Confirmed.class);
+  }
+
   @Test
   void aHolderIsNotPromotedUnlessItsGuestCanBe() {
     found(5);
