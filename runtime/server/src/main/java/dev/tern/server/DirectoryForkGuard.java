@@ -18,7 +18,7 @@ record DirectoryForkGuard(@Nullable StoreNode store) {
 
   /** Call it on a host's loop, in the turn in which the host starts. */
   void stopOnceFound(Endpoint loop, RollbackState trust) {
-    onceFound(loop, () -> trust.wentBack(EVIDENCE));
+    onceFound(loop, () -> trust.ranApart(EVIDENCE));
   }
 
   /** For a node that has no host. */

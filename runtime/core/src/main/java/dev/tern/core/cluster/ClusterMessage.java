@@ -26,7 +26,7 @@ sealed interface ClusterMessage extends Message {
    * @param deaf whether the host has long heard from nobody
    * @param mayRelay whether this run of the host has known its region to have deputies
    * @param pressed see {@link PressureGauge}
-   * @param unadmitted whether its build is refused, or has long waited to be recorded
+   * @param unadmitted whether its build is refused or has long waited to be recorded, or its store has gone back
    * @param loads about once a second, else empty
    * @param wanted other regions of which the host's own pings bring no word
    */
@@ -348,7 +348,7 @@ sealed interface ClusterMessage extends Message {
    * @param answers the receiver's question, or 0
    * @param vouched see {@link HostVouching}
    * @param founded see {@link RollbackState#vouchedForFounding}
-   * @param evidence that the store has gone back, or empty
+   * @param evidence that the store has gone back, if there is any
    */
   record Trust(
       Address from,
@@ -359,7 +359,7 @@ sealed interface ClusterMessage extends Message {
       long answers,
       BitSet vouched,
       boolean founded,
-      String evidence)
+      RollbackEvidence evidence)
       implements ClusterMessage {
     static Trust read(Input in) {
       Trust trust =
@@ -372,7 +372,7 @@ sealed interface ClusterMessage extends Message {
               in.readLong(),
               BitSet.valueOf(in.readBytes()),
               in.readBoolean(),
-              in.readString());
+              RollbackEvidence.read(in));
       if (trust.vouched.length() > Limits.SHARDS) {
         throw new Malformed("there is no shard " + (trust.vouched.length() - 1));
       }
@@ -385,12 +385,12 @@ sealed interface ClusterMessage extends Message {
       out.writeLong(run).writeVarLong(region).writeVarLong(assignment);
       out.writeLong(question).writeLong(answers);
       out.writeBytes(vouched.toByteArray()).writeBoolean(founded);
-      out.writeString(evidence);
+      evidence.write(out);
     }
   }
 
   /**
-   * From a node that has no host, to the hosts of its region: see {@link RollbackState#wentBack}.
+   * From a node that has no host, to the hosts of its region: see {@link RollbackState#ranApart}.
    */
   record WentBack(Address from, String evidence) implements ClusterMessage {
     @Override

@@ -346,6 +346,7 @@ public final class Membership extends ViewRoutes implements Cluster {
   private void releaseAll() {
     if (running != null) {
       running.holdings().close();
+      running.attendance().withdraw();
     }
   }
 
@@ -424,7 +425,7 @@ public final class Membership extends ViewRoutes implements Cluster {
       }
       case WentBack word -> {
         if (isNeighbour(word.from())) {
-          storeTrust.wentBack(word.evidence());
+          storeTrust.ranApart(word.evidence());
         }
       }
     }

@@ -39,6 +39,7 @@ final class MembershipAgent {
   private @Nullable Coordinator coordinator;
   private Loop.@Nullable Timer timer;
   private boolean draining;
+  private boolean withdrawn;
   private long coordinatorsTopology;
   private long dropDueInMs;
   private long beatAtMs = MembershipTimeouts.NEVER;
@@ -88,6 +89,11 @@ final class MembershipAgent {
   void drain() {
     draining = true;
     beat(List.of());
+  }
+
+  /** Has its shards go to other hosts, which find out for themselves whether their store is old. */
+  void withdraw() {
+    withdrawn = true;
   }
 
   void tickSoon() {
@@ -258,7 +264,7 @@ final class MembershipAgent {
         chart.known(),
         new ViewUpdate(ahead ? chart.topology() : null, null),
         draining,
-        !gate.problem().isEmpty(),
+        withdrawn || !gate.problem().isEmpty(),
         tenant.stalled(),
         deaf,
         uplink.mayRelay(),

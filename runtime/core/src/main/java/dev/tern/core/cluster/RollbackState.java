@@ -1,12 +1,13 @@
 package dev.tern.core.cluster;
 
+import java.util.TreeMap;
+import java.util.Map;
 import java.util.BitSet;
 import dev.tern.core.cluster.ClusterMessage.Trust;
 import dev.tern.core.cluster.ClusterMessage.WentBack;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Network;
-import dev.tern.core.store.Store;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
@@ -44,6 +45,9 @@ public final class RollbackState {
   /** The shards of Tern's own store that have been fenced, and are not trusted yet. */
   private final BitSet untrusted = new BitSet();
 
+  /** For each group of the store, the last cold start under which this host has fenced a shard. */
+  private final Map<Integer, Long> coldStarts = new TreeMap<>();
+
   private List<LocalWitness> witnesses = List.of();
   private List<LocalWitness> otherWitnesses = List.of();
 
@@ -51,7 +55,7 @@ public final class RollbackState {
   private long firstWaitAtMs = Long.MAX_VALUE;
 
   private long contentAtMs;
-  private volatile String evidence = "";
+  private volatile RollbackEvidence evidence = RollbackEvidence.NONE;
   private boolean founded;
   private boolean ticking;
   private int asked;
@@ -83,6 +87,11 @@ public final class RollbackState {
             isolated,
             forgotten,
             () -> loop.execute(changed));
+  }
+
+  /** Notes under which cold start a shard was fenced. Returns whether its group had another. */
+  public boolean fencedUnder(int group, long coldStart) {
+    return coldStarts.put(group, coldStart) instanceof Long before && before != coldStart;
   }
 
   /** Says that a shard has been fenced, and may not confirm until it has a word. */
@@ -137,10 +146,24 @@ public final class RollbackState {
     return database;
   }
 
-  /** Stops the region. {@code seen} says what was committed, and is not in the store. */
+  /** Stops every host of this one's store. {@code seen} says what was committed, and is missing. */
   public void wentBack(String seen) {
+    announce(new RollbackEvidence(seen, List.copyOf(coldStarts.values())));
+  }
+
+  /** The same, for the group that has this cold start. */
+  public void wentBack(String seen, long coldStart) {
+    announce(new RollbackEvidence(seen, List.of(coldStart)));
+  }
+
+  /** Stops the region, which has run a second directory, whichever store its hosts have now. */
+  public void ranApart(String seen) {
+    announce(RollbackEvidence.ofAnyStore(seen));
+  }
+
+  private void announce(RollbackEvidence found) {
     if (!stopped()) {
-      stopFor(seen);
+      stopFor(found);
       neighbours().forEach(this::ask);
     }
   }
@@ -151,7 +174,7 @@ public final class RollbackState {
   }
 
   public boolean stopped() {
-    return !evidence.isEmpty();
+    return !evidence.seen().isEmpty();
   }
 
   /** What an operator should know, or nothing. Any thread may ask. */
@@ -195,19 +218,19 @@ public final class RollbackState {
       knowsMore = hosts.heard(theirs);
       startTicking();
     }
-    if (!theirs.evidence().isEmpty()) {
+    if (theirs.evidence().isAbout(coldStarts.values())) {
       stopFor(theirs.evidence());
-    } else if (stopped() || knowsMore) {
+    } else if (knowsMore || (stopped() && theirs.evidence().equals(RollbackEvidence.NONE))) {
       tell(theirs.from(), 0, theirs.question());
     }
   }
 
-  private void stopFor(String seen) {
+  private void stopFor(RollbackEvidence found) {
     if (!stopped()) {
-      evidence = seen;
+      evidence = found;
       problem =
           "This region's store has gone back in time, so the region has stopped: %s, which the store lacks. Stop all its nodes, put the newest disks or database back, and start them. If there are none, run 'tern promote'. Only if the region has no standby, use 'tern backup --stopped', 'tern lose' and 'tern restore'."
-              .formatted(seen);
+              .formatted(found.seen());
       LOG.error("{}", problem);
       loop.execute(stop);
       startTicking();

@@ -19,7 +19,6 @@ import dev.tern.core.store.Store;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -53,9 +52,6 @@ public final class CommitMarkGossip implements MarkExchange {
 
   /** For each shard, the last epoch in which this host has had a write confirmed. */
   private final long[] writtenIn = new long[Limits.SHARDS];
-
-  /** For each group of the store, the last that this host has heard of. */
-  private final Map<Integer, Long> coldStarts = new HashMap<>();
 
   private final LatestCommitMarks remembered;
   private final SettledRounds settled;
@@ -150,7 +146,7 @@ public final class CommitMarkGossip implements MarkExchange {
   void fencedUnder(Shard shard, long coldStart) {
     int groups = shard.host().store().groups();
     int group = Store.groupOf(shard.number(), groups);
-    if (coldStarts.put(group, coldStart) instanceof Long before && before != coldStart) {
+    if (cluster.storeTrust().fencedUnder(group, coldStart)) {
       for (int number = 0; number < shards.length; number++) {
         if (Store.groupOf(number, groups) == group
             && shards[number] instanceof RollbackDetector it) {

@@ -101,7 +101,7 @@ final class RollbackDetector implements ShardWitnesses {
       contradicted = true;
       cluster
           .storeTrust()
-          .wentBack("a host saw shard %d reach epoch %d".formatted(shard.number(), shard.epoch()));
+          .wentBack("a host saw shard %d reach epoch %d".formatted(shard.number(), shard.epoch()), coldStart);
     }
     judgeRemembered(exchange.remembered(shard.number()));
     boolean warm = coldStart != Store.NO_COLD_START && coldStart == shard.meta().trustedColdStart();
@@ -467,7 +467,7 @@ final class RollbackDetector implements ShardWitnesses {
                 region == cluster.region() ? "a host" : exchange.nameOf(region),
                 shard.number(),
                 history.holds(heard.committed()) ? "epoch " + heard.epoch() : heard.committed());
-    Runnable stop = () -> cluster.storeTrust().wentBack(evidence);
+    Runnable stop = () -> cluster.storeTrust().wentBack(evidence, coldStart);
     if (local.ofDatabase()) {
       shard.pipeline().endAfterFenceCheck(shard, stop);
     } else {

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.core.cluster.ClusterMessage.Trust;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Protocol;
-import dev.tern.core.store.Store;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -49,7 +48,7 @@ final class RollbackStateTest {
     idle.assign(1, other);
     BitSet first = new BitSet();
     first.set(0);
-    idle.trust.heard(new Trust(other.address(), other.run(), 1, 1, 0, 0, first, false, ""));
+    idle.trust.heard(new Trust(other.address(), other.run(), 1, 1, 0, 0, first, false, RollbackEvidence.NONE));
     assertThat(idle.trust.vouchedFor(0)).isTrue();
 
     idle.loop.pause(10_000);
@@ -73,16 +72,41 @@ final class RollbackStateTest {
         .containsOnly(region.equals("a"));
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {7, 8})
+  void evidenceStopsOnlyAHostWhoseStoreHasThatColdStart(long coldStart) {
+    world.serving("a", 1, 1);
+    Host finder = new Host(sleeper, false);
+    Host hearer = new Host(other, false);
+    finder.assign(1, other);
+    hearer.assign(1, other);
+    finder.trust.fencedUnder(0, 7);
+    hearer.trust.fencedUnder(0, coldStart);
+
+    finder.trust.wentBack("a commit");
+    world.run(2000);
+    assertThat(finder.trust.stopped()).isTrue();
+    assertThat(hearer.trust.stopped()).isEqualTo(coldStart == 7);
+
+    hearer.trust.fencedUnder(0, 7);
+    world.run(2000);
+    assertThat(hearer.trust.stopped()).isTrue();
+  }
+
   private final class Host {
     final ClusterView chart = new ClusterView(_ -> {});
     final FakeLoop loop;
     final RollbackState trust;
 
     Host(Member self) {
+      this(self, true);
+    }
+
+    Host(Member self, boolean ofDatabase) {
       loop = new FakeLoop(world, self.address());
       trust =
           new RollbackState(
-              loop, loop, self, chart, () -> true, () -> false, () -> false, () -> {}, () -> {});
+              loop, loop, self, chart, () -> ofDatabase, () -> false, () -> false, () -> {}, () -> {});
       loop.listen(
           Protocol.CLUSTER,
           (_, in) -> {
