@@ -262,6 +262,7 @@ public final class TernNode implements AutoCloseable {
   /** Takes the settings that may change while the node runs. */
   void reconfigure(NodeConfig latest) {
     nameStoreSeeds(latest.store().seeds());
+    identity.nameDirectory(latest.store().directory());
     standby.guests().reconfigure(latest);
   }
 

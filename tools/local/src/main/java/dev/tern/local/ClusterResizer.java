@@ -55,6 +55,8 @@ public final class ClusterResizer {
             ledger.join(ledger.spec.region(region)).forEach(seat -> provision(ledger, seat));
             cluster.links().publish(ledger);
           }
+          // A region that has all of the directory must list the one that joins.
+          ledger.seats.forEach(it -> NodeConfigFile.write(folder, ledger, it));
           ledger.seatsOf(region).stream()
               .filter(seat -> !seat.state().holdsProcess())
               .forEach(seat -> launcher.start(ledger, seat));

@@ -139,6 +139,13 @@ class OldStoreIT {
     cluster.run("fault cut virginia");
     cluster.powerOff("virginia-1");
     revertInPlace(disk, spare.resolve("old"));
+    cluster.attempt("fault start virginia-1");
+    untilStatusSays("directory in virginia waits for oregon");
+    assertThat(at("virginia-1").append("log", "apart")).matches(it -> !it.served(), "not served");
+
+    // A local node is always given today's configuration. This has it heed that as little as an old one.
+    cluster.powerOff("virginia-1");
+    Files.createFile(disk.resolve("store/directory.spread"));
     cluster.run("fault start virginia-1");
     until("an append", () -> at("virginia-1").append("log", "apart"), Reply::served);
     cluster.run("fault heal");

@@ -65,6 +65,9 @@ final class StoreCluster {
   /** Whether a new machine is added to the {@code store.seeds} of those that run. */
   boolean tellsSeeds = true;
 
+  /** The nodes of later regions that the {@code store.directory} of a restarted machine names. */
+  final List<Address> listedAbroad = new ArrayList<>();
+
   /** Told when a machine appends a list of members, or has just fetched a snapshot. */
   Consumer<StoreMachine> onDelicateStep = _ -> {};
 
@@ -142,12 +145,16 @@ final class StoreCluster {
             machine.self,
             own ? founders : List.of(machine.self),
             machine.groups,
-            own ? directoryFounders : firstDirectory,
+            own ? directoryWith(listedAbroad) : firstDirectory,
             1 << 30)
         .withSeeds(own && machine.knowsSeeds && !foundersSuffice ? seeds : List.of())
         .withReplaceAfterMs(shape.replaceAfterMs())
         .withSnapshotLogBytes(shape.snapshotLogBytes())
         .withScrub(new ScrubSettings(shape.scrubIntervalMs(), 8 << 20));
+  }
+
+  List<Address> directoryWith(List<Address> abroad) {
+    return Stream.concat(directoryFounders.stream(), abroad.stream()).toList();
   }
 
   List<StoreMachine> everyone() {

@@ -1,5 +1,6 @@
 package dev.tern.simulator.store;
 
+import dev.tern.store.raft.identity.FoundingProgress;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.core.ActorId;
@@ -21,7 +22,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The founding region comes back on disks from when it held all of the directory. */
 final class OldDirectoryTest {
@@ -141,18 +141,51 @@ final class OldDirectoryTest {
   }
 
   @Test
-  @ExpectedToFail("G61")
   void norIsTheNameGivenToThatRegionItselfBeforeItHearsOfTheOthers() {
     ScriptedStore.play(
         (cluster, episodes) -> {
           StoreMachine own = cluster.machines.getFirst();
           List<Location> told = new ArrayList<>();
-          goBack(cluster, episodes, () -> {}, () -> told.addAll(claims(cluster, own, 1)));
-          assertThat(told).doesNotContain(new Location(1, 1));
+          goBack(cluster, episodes, () -> keepListing(cluster), () -> told.addAll(claims(cluster, own, 1)));
+          assertThat(told).isEmpty();
+
+          assertOneDirectory(cluster);
+          assertThat(claims(cluster, own, 1)).containsOnly(new Location(AMERICA, 1));
         });
   }
 
-  /** Rule 3 of the fault model (G61): to itself it is a cluster of one region that restarted. */
+  private static void keepListing(StoreCluster cluster) {
+    cluster.listedAbroad.add(cluster.foreign.getFirst().self.address());
+  }
+
+  @Test
+  void noSecondRegionIsFoundedUntilTheFirstListsIt() {
+    ScriptedStore.playOnOneNode(
+        (cluster, _) -> {
+          StoreMachine asia = startAbroad(cluster, "as");
+          List<FoundingProgress> told = new ArrayList<>();
+          for (int i = 0; i < 10; i++) {
+            asia.ask(node -> node.identity().found().thenAccept(told::add));
+            cluster.world.runForMs(1000);
+          }
+          assertThat(told.getLast().toString()).contains("to name a store node of as");
+          assertThat(asia.store()).isNull();
+        });
+  }
+
+  @Test
+  void aRegionThatIsListedAndHasNotJoinedHoldsUpNoRestartWhileItRuns() {
+    ScriptedStore.play(
+        (cluster, _) -> {
+          startAbroad(cluster, "as");
+          keepListing(cluster);
+          cluster.machines.forEach(it -> it.crash(true, 100));
+          cluster.world.runForMs(15_000);
+          assertThat(claims(cluster, cluster.machines.getFirst(), 1)).containsOnly(new Location(1, 1));
+        });
+  }
+
+  /** Rule 3 of the fault model: with its configuration back too, it is a cluster of one region. */
   @Test
   void thatRegionIsGivenATakenNameUntilItHearsOfTheOthersAndThenKnowsIt() {
     ScriptedStore.play(
@@ -218,36 +251,36 @@ final class OldDirectoryTest {
   }
 
   @Test
-  @ExpectedToFail("G110")
   void norBeforeTheCutHasHealed() {
     ScriptedStore.play(
         (cluster, episodes) -> {
-          StoreMachine asia = goBackInACut(cluster, episodes);
+          StoreMachine asia = goBackInACut(cluster, episodes, () -> keepListing(cluster));
           List<Location> told = claims(cluster, cluster.machines.getFirst(), 1);
           told.addAll(claims(cluster, asia, ASIA));
           assertThat(told.stream().distinct()).as("the owners").hasSize(1);
         });
   }
 
-  private static StoreMachine goBackInACut(StoreCluster cluster, StoreEpisodes episodes) {
+  private static StoreMachine goBackInACut(StoreCluster cluster, StoreEpisodes episodes, Runnable justBefore) {
     cluster.quiet = true;
     cluster.world.runForMs(3_000);
     List<SimDisk> copies = cluster.machines.stream().map(it -> it.disk.copy()).toList();
     StoreMachine asia = join(cluster, episodes, "as");
     join(cluster, episodes, "us");
     cluster.world.runForMs(20_000);
+    justBefore.run();
     cluster.links.add(APART);
     putBack(cluster.machines, copies);
     cluster.world.runForMs(20_000);
     return asia;
   }
 
-  /** Rule 3 of the fault model (G110): neither directory has heard of the other's grant. */
+  /** Rule 3 of the fault model: with the configuration back too, neither directory has heard of the other's grant. */
   @Test
   void butBeforeTheCutHasHealedBothGrantItAndThenTheTrueOneStands() {
     ScriptedStore.play(
         (cluster, episodes) -> {
-          StoreMachine asia = goBackInACut(cluster, episodes);
+          StoreMachine asia = goBackInACut(cluster, episodes, () -> {});
           assertThat(claims(cluster, cluster.machines.getFirst(), 1))
               .containsOnly(new Location(1, 1));
           assertThat(claims(cluster, asia, ASIA)).containsOnly(new Location(ASIA, 1));
@@ -423,6 +456,7 @@ final class OldDirectoryTest {
     for (int i = 0; i < copies.size(); i++) {
       machines.get(i).halt(false);
       machines.get(i).disk = copies.get(i);
+      machines.get(i).memory = new StoreMachine.Pages();
     }
     machines.forEach(StoreMachine::start);
   }
@@ -438,18 +472,27 @@ final class OldDirectoryTest {
     machine.start();
   }
 
+  /** The founders list it until they restart, as if their configuration went back with them. */
   static StoreMachine join(StoreCluster cluster, StoreEpisodes episodes, String region) {
+    StoreMachine machine = startAbroad(cluster, region);
+    List<Address> listed =
+        cluster.directoryWith(cluster.foreign.stream().map(it -> it.self.address()).toList());
+    cluster.machines.forEach(it -> it.ask(node -> node.identity().nameDirectory(listed)));
+    episodes.operator.require(
+        region + " was not founded",
+        () -> machine.ask(node -> node.identity().found()),
+        machine::isReady);
+    episodes.operator.setStanding(region, Topology.Standing.ACTIVE);
+    return machine;
+  }
+
+  private static StoreMachine startAbroad(StoreCluster cluster, String region) {
     Address address = new Address(region, region + "-1", 7000, 0);
     StoreMachine machine =
         new StoreMachine(cluster, new StoreSettings.Node(region + "-1", "zone-1", address), 1);
     cluster.foreign.add(machine);
     machine.directorySeeds = cluster.machines.stream().map(it -> it.self.address()).toList();
     machine.start();
-    episodes.operator.require(
-        region + " was not founded",
-        () -> machine.ask(node -> node.identity().found()),
-        machine::isReady);
-    episodes.operator.setStanding(region, Topology.Standing.ACTIVE);
     return machine;
   }
 

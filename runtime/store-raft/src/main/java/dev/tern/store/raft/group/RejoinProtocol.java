@@ -293,7 +293,7 @@ final class RejoinProtocol {
       waitingFor =
           "waiting for "
               + unheard
-              + ", since the group may have grown or moved onto it: start it, or declare it gone and list only the others in store.seeds";
+              + ", since the group may have grown or moved onto it: start it, or declare it gone and list only the others in store.seeds and store.directory";
     } else if (verdict.leaderless() && mustListen(verdict)) {
       waitingFor = "listening for members that neither the disk nor the configuration names";
     } else if ((verdict.leaderless() && !foundLeaderless)

@@ -95,6 +95,14 @@ record FoundingRules(StoreSettings settings, Map<Address, NodeIdentity> answers)
 
   /** A cluster is believed if it was founded with one of this region's disks, or if it serves. */
   private Decision joinCluster(List<FoundingDisk> founders) {
+    String region = settings.self().address().region();
+    for (Map.Entry<Address, NodeIdentity> node : answers.entrySet()) {
+      if (node.getValue().overlooks(region)) {
+        return waiting(
+            "waiting for store.directory on %s to name a store node of %s. Add one on each store node of that region, so that its disks of today cannot pass for a whole cluster. That needs no restart"
+                .formatted(node.getKey(), region));
+      }
+    }
     List<ClusterIdentity> clusters = new ArrayList<>();
     for (NodeIdentity node : answers.values()) {
       if (node.store() instanceof StoreIdentity store

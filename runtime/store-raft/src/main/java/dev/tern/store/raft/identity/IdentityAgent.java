@@ -55,6 +55,7 @@ public final class IdentityAgent {
   private Supplier<ReplicaSummary> replicas = () -> ReplicaSummary.NONE;
   private Runnable onAdopted = () -> {};
   private List<Address> seeds;
+  private List<Address> directory;
   private Loop.Timer round;
 
   /** The store that this disk is taking. A write that failed may yet have reached the disk. */
@@ -62,6 +63,7 @@ public final class IdentityAgent {
 
   private boolean busy;
   private boolean confirmed;
+  private boolean asksAbroad;
   private long strangerHeardAtMs;
   private @Nullable String refusal;
   private volatile DiskIdentity disk;
@@ -90,6 +92,7 @@ public final class IdentityAgent {
     this.chores = chores;
     this.database = database;
     seeds = settings.seeds();
+    directory = settings.directoryFounders();
     fixed = FixedSettings.of(settings, database);
     file = new IdentityFile(folder);
     disk = file.open(loop.random());
@@ -181,6 +184,27 @@ public final class IdentityAgent {
         });
   }
 
+  /** The same of {@code store.directory}, which must name a second region before that joins. */
+  public void nameDirectory(List<Address> nodes) {
+    List<Address> named = nodes.stream().map(it -> it.withEndpoint(StoreSettings.ENDPOINT)).toList();
+    loop.execute(
+        () -> {
+          directory = named;
+          poll.meet(named);
+        });
+  }
+
+  /**
+   * On the loop: the nodes of other regions onto which the directory may have spread since the end
+   * of a log. They are those of {@code store.directory} that have not just said that they have no
+   * replica of it, and whomever one of them knows as its members.
+   */
+  public List<Address> mayHoldAbroad(LogPosition log) {
+    List<Address> abroad = directory.stream().filter(it -> !it.region().equals(fixed.region())).toList();
+    asksAbroad = !abroad.isEmpty();
+    return asksAbroad ? poll.possibleHoldersAbroad(abroad.stream(), log) : List.of();
+  }
+
   /** On the loop: the seeds that were named last. */
   public List<Address> seeds() {
     return seeds;
@@ -261,7 +285,7 @@ public final class IdentityAgent {
     if (!mismatch.isDone() && (!confirmed || challenged || summary.asking())) {
       poll.meet(summary.members());
       boolean mayFound = settings.founders().getFirst().address().equals(settings.self().address());
-      poll.ask(mayFound && store() == null);
+      poll.ask((mayFound && store() == null) || (asksAbroad && summary.asking()));
     }
     weigh();
   }
@@ -283,7 +307,7 @@ public final class IdentityAgent {
   }
 
   private NodeIdentity own() {
-    return new NodeIdentity(disk, fixed, settings.directoryFounders(), replicas.get(), keepsData());
+    return new NodeIdentity(disk, fixed, directory, replicas.get(), keepsData());
   }
 
   private void weigh() {

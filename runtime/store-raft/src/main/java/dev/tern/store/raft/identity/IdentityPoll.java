@@ -1,5 +1,6 @@
 package dev.tern.store.raft.identity;
 
+import dev.tern.store.raft.context.GroupView;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Network;
@@ -88,14 +89,23 @@ final class IdentityPoll {
 
   /** The suspects that have not just denied having a group, and its members in newer layouts. */
   List<Address> possibleHolders(int group, Stream<Address> suspects, LogPosition since) {
-    Map<Address, NodeIdentity> neighbours = neighbours();
+    return possibleHolders(neighbours(), group, suspects, since);
+  }
+
+  /** The same of the directory, by the answers of every region. */
+  List<Address> possibleHoldersAbroad(Stream<Address> suspects, LogPosition since) {
+    return possibleHolders(answers(), GroupView.DIRECTORY, suspects, since);
+  }
+
+  private List<Address> possibleHolders(
+      Map<Address, NodeIdentity> told, int group, Stream<Address> suspects, LogPosition since) {
     Stream<Address> undenied =
         suspects.filter(
             other ->
-                !(neighbours.get(other) instanceof NodeIdentity node)
+                !(told.get(other) instanceof NodeIdentity node)
                     || node.replicas().groups().contains(group));
     Stream<Address> reported =
-        neighbours.values().stream()
+        told.values().stream()
             .map(node -> node.replicas().membersSince(group, since))
             .filter(members -> members.size() > 1)
             .flatMap(List::stream);

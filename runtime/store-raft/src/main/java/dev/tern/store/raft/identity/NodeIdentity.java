@@ -1,5 +1,6 @@
 package dev.tern.store.raft.identity;
 
+import dev.tern.store.raft.context.GroupView;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.port.Address;
@@ -21,6 +22,16 @@ record NodeIdentity(
     boolean keepsData) {
   @Nullable StoreIdentity store() {
     return disk.store();
+  }
+
+  /**
+   * Whether its region has all of the directory, and would not ask this other one after a restart.
+   */
+  boolean overlooks(String region) {
+    List<Address> members = replicas.membersOf(GroupView.DIRECTORY);
+    return !members.isEmpty()
+        && members.stream().allMatch(it -> it.region().equals(fixed.region()))
+        && directory.stream().noneMatch(it -> it.region().equals(region));
   }
 
   static NodeIdentity read(Input in) {

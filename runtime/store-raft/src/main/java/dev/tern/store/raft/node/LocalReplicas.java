@@ -82,6 +82,9 @@ public final class LocalReplicas implements ReplicaOwner {
 
   private boolean stopped;
 
+  /** See {@link StoreFolder#sawSpread}. */
+  private boolean sawSpread;
+
   /** Whether {@link #known} is more than the founding that a new disk has been told of. */
   private boolean informed;
 
@@ -130,11 +133,13 @@ public final class LocalReplicas implements ReplicaOwner {
         .forEach(members -> founders.put(founders.size(), members));
     founders.put(DIRECTORY, store.cluster().founders().stream().map(FoundingDisk::node).toList());
     founders.forEach((group, members) -> known.put(group, GroupView.leaderless(group, members)));
+    sawSpread = folder.sawSpread() || !directoryIsAtHome();
     informed = disk.foundsStore(self);
     for (PlacementPlan plan : folder.readLayout()) {
       known.replace(plan.group(), plan.view());
       informed = true;
     }
+    noteSpread();
     for (int group : founders.keySet()) {
       if (folder.isForeign(group, identityOf(group))) {
         throw new IdentityMismatch(
@@ -250,12 +255,21 @@ public final class LocalReplicas implements ReplicaOwner {
 
   @Override
   public List<Address> mayHold(String group) {
-    return identity.mayHold(numberOf(group).orElseThrow());
+    int number = numberOf(group).orElseThrow();
+    return withThoseAbroad(number, identity.mayHold(number), LogPosition.NONE);
   }
 
   @Override
   public List<Address> mayHaveTaken(String group, LogPosition log) {
-    return identity.mayHaveTaken(numberOf(group).orElseThrow(), log);
+    int number = numberOf(group).orElseThrow();
+    return withThoseAbroad(number, identity.mayHaveTaken(number, log), log);
+  }
+
+  /** A disk from before a second region joined knows of none, but the configuration does. */
+  private List<Address> withThoseAbroad(int group, List<Address> near, LogPosition log) {
+    return group != DIRECTORY || sawSpread
+        ? near
+        : Stream.concat(near.stream(), identity.mayHoldAbroad(log).stream()).distinct().toList();
   }
 
   @Override
@@ -269,8 +283,11 @@ public final class LocalReplicas implements ReplicaOwner {
   }
 
   private boolean isOnlyRegion() {
-    return informed
-        && hint(DIRECTORY).members().stream().allMatch(it -> it.region().equals(self.region()));
+    return informed && directoryIsAtHome();
+  }
+
+  private boolean directoryIsAtHome() {
+    return hint(DIRECTORY).members().stream().allMatch(it -> it.region().equals(self.region()));
   }
 
   @Override
@@ -380,8 +397,16 @@ public final class LocalReplicas implements ReplicaOwner {
                 && plans.stream()
                     .allMatch(it -> it.group() == DIRECTORY || it.fresh() || !it.includes(self)));
     if (moved) {
+      noteSpread();
       List<PlacementPlan> hints = known.values().stream().map(PlacementPlan::hint).toList();
       workers.chore(() -> attempt("note where the groups are", () -> folder.writeLayout(hints)));
+    }
+  }
+
+  private void noteSpread() {
+    if (!sawSpread && !directoryIsAtHome()) {
+      sawSpread = true;
+      workers.chore(() -> attempt("note that the directory has spread", folder::markSpread));
     }
   }
 

@@ -25,6 +25,7 @@ import org.slf4j.LoggerFactory;
 /** A node's store on disk: a folder for each replica, and the last known place of every group. */
 final class StoreFolder {
   private static final Logger LOG = LoggerFactory.getLogger(StoreFolder.class);
+  private static final String SPREAD = "directory.spread";
 
   private final Path root;
   private final Path layout;
@@ -51,6 +52,15 @@ final class StoreFolder {
   void markFounded(int group, long identity) throws IOException {
     touch(foundedMark(group));
     touch(of(group).resolve(StoreIdFile.nameFor(identity)));
+  }
+
+  /** Whether the directory has been seen with members in several regions. */
+  boolean sawSpread() {
+    return Files.exists(root.resolve(SPREAD));
+  }
+
+  void markSpread() throws IOException {
+    touch(root.resolve(SPREAD));
   }
 
   /** Whether the replica's folder was brought here from another store or cluster. */
