@@ -5,8 +5,8 @@ import dev.tern.core.directory.Topology;
 import java.util.List;
 
 /**
- * The standbys of lost regions that a restore was not given. One that could not be promoted is still
- * later than any backup, and no later restore can add to one that has ended.
+ * The standbys of lost regions that a restore was not given. One that could not be promoted is
+ * still later than any backup, and no later restore can add to one that has ended.
  */
 public final class UnreadStandbys {
   private UnreadStandbys() {}

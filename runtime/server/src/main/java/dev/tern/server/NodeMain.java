@@ -103,7 +103,10 @@ public final class NodeMain {
     }
   }
 
-  /** Only {@code store.seeds}, {@code store.directory} and {@code standby.http_ports} are read again while the node runs. */
+  /**
+   * Only {@code store.seeds}, {@code store.directory} and {@code standby.http_ports} are read again
+   * while the node runs.
+   */
   private static void followSeeds(Path configFile, TernNode node) {
     FileTime read = FileTime.fromMillis(0);
     while (true) {

@@ -1,6 +1,5 @@
 package dev.tern.server;
 
-import dev.tern.server.sight.GoneWord;
 import dev.tern.core.Limits;
 import dev.tern.core.cluster.MembershipStatus;
 import dev.tern.core.cluster.RemoteRoutes;
@@ -12,6 +11,7 @@ import dev.tern.server.config.NodeConfig;
 import dev.tern.server.http.Gateway;
 import dev.tern.server.http.OperatorApi;
 import dev.tern.server.sight.ClusterStatusService;
+import dev.tern.server.sight.GoneWord;
 import dev.tern.server.sight.MetricsHistory;
 import dev.tern.server.sight.ObservedNode;
 import dev.tern.store.raft.StoreNode;

@@ -1,31 +1,31 @@
 package dev.tern.cli;
 
-import picocli.CommandLine.ParameterException;
-import picocli.CommandLine.Option;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Consumer;
-import java.nio.file.Path;
-import dev.tern.server.config.ValueParsers;
-import dev.tern.server.config.NodeConfig;
-import dev.tern.server.config.ConfigFile;
-import dev.tern.local.LocalNode;
-import dev.tern.core.port.Address;
-import dev.tern.cli.recovery.CommandFence;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.tern.cli.recovery.CommandFence;
 import dev.tern.core.call.Role;
+import dev.tern.core.port.Address;
 import dev.tern.local.LocalCluster;
 import dev.tern.local.LocalClusterException;
+import dev.tern.local.LocalNode;
+import dev.tern.server.config.ConfigFile;
+import dev.tern.server.config.NodeConfig;
+import dev.tern.server.config.ValueParsers;
 import java.net.URI;
 import java.net.URLEncoder;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
@@ -71,7 +71,8 @@ final class GoneCommand implements Callable<Integer> {
   private void declareByUrl(NodeHttp through) throws InterruptedException {
     if (config == null) {
       throw new ParameterException(
-          command.commandLine(), "Add --config FILE, whose fence.node_command cuts the node's power.");
+          command.commandLine(),
+          "Add --config FILE, whose fence.node_command cuts the node's power.");
     }
     NodeConfig settings = ConfigFile.read(config);
     Address gone = parse(settings.region());

@@ -86,7 +86,8 @@ final class StatusCommand implements Callable<Integer> {
   private String withPlace(String line) {
     String place = where.dir == null ? " --url " + where.url : " --dir " + where.dir;
     String entrance = where.dir == null ? " --config FILE" : place;
-    return line.replace("tern gone ", "tern gone" + place + (where.dir == null ? entrance : "") + " ")
+    return line.replace(
+            "tern gone ", "tern gone" + place + (where.dir == null ? entrance : "") + " ")
         .replace("tern standby on", "tern standby" + entrance + " on")
         .replace("tern standby off", "tern standby" + entrance + " off");
   }

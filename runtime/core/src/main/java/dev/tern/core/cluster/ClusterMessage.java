@@ -26,7 +26,8 @@ sealed interface ClusterMessage extends Message {
    * @param deaf whether the host has long heard from nobody
    * @param mayRelay whether this run of the host has known its region to have deputies
    * @param pressed see {@link PressureGauge}
-   * @param unadmitted whether its build is refused or has long waited to be recorded, or its store has gone back
+   * @param unadmitted whether its build is refused or has long waited to be recorded, or its store
+   *     has gone back
    * @param loads about once a second, else empty
    * @param wanted other regions of which the host's own pings bring no word
    */

@@ -1,14 +1,14 @@
 package dev.tern.core.cluster;
 
-import java.util.TreeMap;
-import java.util.Map;
-import java.util.BitSet;
 import dev.tern.core.cluster.ClusterMessage.Trust;
 import dev.tern.core.cluster.ClusterMessage.WentBack;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Network;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

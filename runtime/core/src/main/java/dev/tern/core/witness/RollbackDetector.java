@@ -101,7 +101,9 @@ final class RollbackDetector implements ShardWitnesses {
       contradicted = true;
       cluster
           .storeTrust()
-          .wentBack("a host saw shard %d reach epoch %d".formatted(shard.number(), shard.epoch()), coldStart);
+          .wentBack(
+              "a host saw shard %d reach epoch %d".formatted(shard.number(), shard.epoch()),
+              coldStart);
     }
     judgeRemembered(exchange.remembered(shard.number()));
     boolean warm = coldStart != Store.NO_COLD_START && coldStart == shard.meta().trustedColdStart();

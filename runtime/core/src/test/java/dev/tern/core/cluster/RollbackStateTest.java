@@ -1,11 +1,11 @@
 package dev.tern.core.cluster;
 
-import java.util.BitSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.core.cluster.ClusterMessage.Trust;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Protocol;
+import java.util.BitSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -48,7 +48,8 @@ final class RollbackStateTest {
     idle.assign(1, other);
     BitSet first = new BitSet();
     first.set(0);
-    idle.trust.heard(new Trust(other.address(), other.run(), 1, 1, 0, 0, first, false, RollbackEvidence.NONE));
+    idle.trust.heard(
+        new Trust(other.address(), other.run(), 1, 1, 0, 0, first, false, RollbackEvidence.NONE));
     assertThat(idle.trust.vouchedFor(0)).isTrue();
 
     idle.loop.pause(10_000);
@@ -106,7 +107,15 @@ final class RollbackStateTest {
       loop = new FakeLoop(world, self.address());
       trust =
           new RollbackState(
-              loop, loop, self, chart, () -> ofDatabase, () -> false, () -> false, () -> {}, () -> {});
+              loop,
+              loop,
+              self,
+              chart,
+              () -> ofDatabase,
+              () -> false,
+              () -> false,
+              () -> {},
+              () -> {});
       loop.listen(
           Protocol.CLUSTER,
           (_, in) -> {

@@ -190,9 +190,7 @@ final class OperatorRoutes {
     boolean fenced = "true".equals(target.parameters().get("fenced"));
     try {
       var node = ValueParsers.address(target.parameters().getOrDefault("node", ""), region);
-      return respond(
-          operations.declareGone(node, fenced),
-          OperatorRoutes::tell);
+      return respond(operations.declareGone(node, fenced), OperatorRoutes::tell);
     } catch (IllegalArgumentException e) {
       throw BadRequest.malformed("the parameter node: " + e.getMessage());
     }

@@ -1,6 +1,5 @@
 package dev.tern.store.postgres;
 
-import java.sql.Statement;
 import dev.tern.core.Check;
 import dev.tern.core.store.Commit;
 import dev.tern.core.store.Commit.Operation;
@@ -10,6 +9,7 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;

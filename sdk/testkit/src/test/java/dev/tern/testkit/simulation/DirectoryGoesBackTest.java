@@ -212,7 +212,8 @@ final class DirectoryGoesBackTest {
     assertThat(once(east, SingleProbeRef.Requests.look("bo")))
         .isNotInstanceOf(Answer.Confirmed.class);
     assertThat(nodeOf(east).ready()).isTrue();
-    assertThat(nodeOf(east).status().directoryWait()).contains("waits for south to", "tern promote");
+    assertThat(nodeOf(east).status().directoryWait())
+        .contains("waits for south to", "tern promote");
 
     cluster.links().remove(cut);
     assertThat(append(east, "bo", 1)).containsExactly(1L);

@@ -42,7 +42,8 @@ final class StoreGoesBackTest {
     restartOn(old);
 
     assertStopped();
-    assertThat(west.status().problem()).contains("east saw shard", "run 'tern promote'. Only if", "tern lose");
+    assertThat(west.status().problem())
+        .contains("east saw shard", "run 'tern promote'. Only if", "tern lose");
   }
 
   @Test

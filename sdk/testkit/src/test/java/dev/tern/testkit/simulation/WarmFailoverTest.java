@@ -13,7 +13,6 @@ import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.cluster.SimRegion;
 import dev.tern.testkit.probe.MultiProbeRef;
 import dev.tern.testkit.probe.SingleProbeRef;
-import dev.tern.testkit.world.SimStore;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -1,8 +1,8 @@
 package dev.tern.cli.recovery;
 
-import dev.tern.core.port.Address;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.tern.core.port.Address;
 import dev.tern.recovery.RecoveryFailed;
 import dev.tern.recovery.RegionFence;
 import dev.tern.server.config.FenceConfig;

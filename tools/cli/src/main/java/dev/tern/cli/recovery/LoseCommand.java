@@ -37,7 +37,10 @@ public final class LoseCommand implements Runnable {
   @Override
   public void run() {
     Topology after =
-        entrance.runFencing(region, (loop, envoy, fence) -> LostRegions.declare(envoy, region, fence, new GuestSites(loop, null)));
+        entrance.runFencing(
+            region,
+            (loop, envoy, fence) ->
+                LostRegions.declare(envoy, region, fence, new GuestSites(loop, null)));
     entrance.noteLost(after);
     command
         .commandLine()

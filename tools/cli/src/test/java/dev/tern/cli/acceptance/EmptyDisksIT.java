@@ -1,12 +1,12 @@
 package dev.tern.cli.acceptance;
 
-import dev.tern.local.NodeState;
 import static dev.tern.cli.acceptance.Patience.sleepMs;
 import static dev.tern.cli.acceptance.Patience.until;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.local.ClusterSpec;
 import dev.tern.local.FileTrees;
+import dev.tern.local.NodeState;
 import java.io.IOException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -193,7 +193,10 @@ class EmptyDisksIT {
     cluster.run("fault start oregon-1");
 
     // For all that oregon can tell, its disk is from before the log was handed to frankfurt.
-    until("the wait", () -> cluster.attempt("status").output(), it -> it.contains("it is not an old copy"));
+    until(
+        "the wait",
+        () -> cluster.attempt("status").output(),
+        it -> it.contains("it is not an old copy"));
     assertThat(at("oregon-1").entries("log")).matches(it -> !it.served(), "not served");
     until("oregon-1 to be ready", () -> get("oregon-1", "/readyz").statusCode(), it -> it == 200);
     assertThat(get("oregon-1", "/readyz").body()).contains("directory is ASKING", "frankfurt");

@@ -26,7 +26,8 @@ class FenceIT {
   @Test
   void aRegionIsReplacedOnlyOnceItIsFencedAndThenConfirmsNothing(@TempDir Path spare) {
     cluster.run(
-        "up --regions 3 --nodes 1 --heap-mib 384 --no-standby --base-port " + ClusterSpec.freeBasePort());
+        "up --regions 3 --nodes 1 --heap-mib 384 --no-standby --base-port "
+            + ClusterSpec.freeBasePort());
     until("an append", () -> in("oregon").append("log", "saved"), Reply::served);
     cluster.run("backup --to " + spare.resolve("backup"));
     cluster.run("fault cut oregon");

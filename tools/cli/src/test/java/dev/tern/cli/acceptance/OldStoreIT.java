@@ -24,7 +24,8 @@ class OldStoreIT {
   }
 
   @Test
-  void aRegionConfirmsNothingUntilTheOtherHasAnsweredAndStopsOnceItIsShownToBeOld(@TempDir Path spare) {
+  void aRegionConfirmsNothingUntilTheOtherHasAnsweredAndStopsOnceItIsShownToBeOld(
+      @TempDir Path spare) {
     cluster.run(
         "up --regions 2 --nodes 1 --heap-mib 384 --base-port " + ClusterSpec.freeBasePort());
     Path disk = cluster.local().node("virginia-1").dataDir();
@@ -143,7 +144,8 @@ class OldStoreIT {
     untilStatusSays("directory in virginia waits for oregon");
     assertThat(at("virginia-1").append("log", "apart")).matches(it -> !it.served(), "not served");
 
-    // A local node is always given today's configuration. This has it heed that as little as an old one.
+    // A local node is always given today's configuration. This has it heed that as little as an old
+    // one.
     cluster.powerOff("virginia-1");
     Files.createFile(disk.resolve("store/directory.spread"));
     cluster.run("fault start virginia-1");

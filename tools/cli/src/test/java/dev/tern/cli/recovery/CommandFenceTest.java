@@ -1,9 +1,9 @@
 package dev.tern.cli.recovery;
 
-import dev.tern.core.port.Address;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tern.core.port.Address;
 import dev.tern.recovery.RecoveryFailed;
 import dev.tern.server.config.FenceConfig;
 import java.io.IOException;

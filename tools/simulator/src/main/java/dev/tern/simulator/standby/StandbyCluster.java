@@ -1,11 +1,11 @@
 package dev.tern.simulator.standby;
 
-import dev.tern.recovery.LostRegions;
 import dev.tern.core.directory.Standby;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Address;
 import dev.tern.core.schema.Catalog;
 import dev.tern.core.standby.StandbyLink;
+import dev.tern.recovery.LostRegions;
 import dev.tern.recovery.Promotion;
 import dev.tern.recovery.RecoveryClient;
 import dev.tern.recovery.RegionFence;

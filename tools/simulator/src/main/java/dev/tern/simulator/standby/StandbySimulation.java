@@ -1,6 +1,5 @@
 package dev.tern.simulator.standby;
 
-import dev.tern.testkit.world.SimStore;
 import dev.tern.core.Limits;
 import dev.tern.core.caller.CallerSettings;
 import dev.tern.core.directory.Standby;
@@ -22,6 +21,7 @@ import dev.tern.testkit.simulation.FeedConsumer;
 import dev.tern.testkit.simulation.SeedReport;
 import dev.tern.testkit.simulation.Simulation;
 import dev.tern.testkit.world.SimLinks;
+import dev.tern.testkit.world.SimStore;
 import dev.tern.testkit.world.World;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,7 +33,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One seed: under an {@link EconomyWorkload} and passing faults, a region is destroyed at a random
- * instant, or only cut off, or starts on old disks, and is promoted. A second may follow once all have standbys again.
+ * instant, or only cut off, or starts on old disks, and is promoted. A second may follow once all
+ * have standbys again.
  */
 public final class StandbySimulation {
   private static final List<String> NAMES =

@@ -1,6 +1,5 @@
 package dev.tern.simulator.standby;
 
-import dev.tern.recovery.UnreadStandbys;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -18,6 +17,7 @@ import dev.tern.recovery.BackupFolder;
 import dev.tern.recovery.LostRegions;
 import dev.tern.recovery.RegionFence;
 import dev.tern.recovery.Standbys;
+import dev.tern.recovery.UnreadStandbys;
 import dev.tern.simulator.recovery.MemoryBackupFiles;
 import dev.tern.testkit.cluster.RegionShape;
 import dev.tern.testkit.cluster.SimNode;

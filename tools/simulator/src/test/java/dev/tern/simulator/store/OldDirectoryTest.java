@@ -1,6 +1,5 @@
 package dev.tern.simulator.store;
 
-import dev.tern.store.raft.identity.FoundingProgress;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.core.ActorId;
@@ -13,6 +12,7 @@ import dev.tern.simulator.disk.SimDisk;
 import dev.tern.store.raft.config.StoreSettings;
 import dev.tern.store.raft.group.ReplicaHealth;
 import dev.tern.store.raft.group.guard.RejoinGuard;
+import dev.tern.store.raft.identity.FoundingProgress;
 import dev.tern.store.raft.table.AtomicFolders;
 import dev.tern.testkit.world.SimLinks;
 import java.io.IOException;
@@ -146,7 +146,11 @@ final class OldDirectoryTest {
         (cluster, episodes) -> {
           StoreMachine own = cluster.machines.getFirst();
           List<Location> told = new ArrayList<>();
-          goBack(cluster, episodes, () -> keepListing(cluster), () -> told.addAll(claims(cluster, own, 1)));
+          goBack(
+              cluster,
+              episodes,
+              () -> keepListing(cluster),
+              () -> told.addAll(claims(cluster, own, 1)));
           assertThat(told).isEmpty();
 
           assertOneDirectory(cluster);
@@ -181,7 +185,8 @@ final class OldDirectoryTest {
           keepListing(cluster);
           cluster.machines.forEach(it -> it.crash(true, 100));
           cluster.world.runForMs(15_000);
-          assertThat(claims(cluster, cluster.machines.getFirst(), 1)).containsOnly(new Location(1, 1));
+          assertThat(claims(cluster, cluster.machines.getFirst(), 1))
+              .containsOnly(new Location(1, 1));
         });
   }
 
@@ -261,7 +266,8 @@ final class OldDirectoryTest {
         });
   }
 
-  private static StoreMachine goBackInACut(StoreCluster cluster, StoreEpisodes episodes, Runnable justBefore) {
+  private static StoreMachine goBackInACut(
+      StoreCluster cluster, StoreEpisodes episodes, Runnable justBefore) {
     cluster.quiet = true;
     cluster.world.runForMs(3_000);
     List<SimDisk> copies = cluster.machines.stream().map(it -> it.disk.copy()).toList();
@@ -275,7 +281,10 @@ final class OldDirectoryTest {
     return asia;
   }
 
-  /** Rule 3 of the fault model: with the configuration back too, neither directory has heard of the other's grant. */
+  /**
+   * Rule 3 of the fault model: with the configuration back too, neither directory has heard of the
+   * other's grant.
+   */
   @Test
   void butBeforeTheCutHasHealedBothGrantItAndThenTheTrueOneStands() {
     ScriptedStore.play(

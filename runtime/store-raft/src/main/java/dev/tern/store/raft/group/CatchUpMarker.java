@@ -31,7 +31,11 @@ final class CatchUpMarker {
    * @param held see {@link HeldCommitMemory}
    */
   CatchUpMarker(
-      ReplicaContext context, ReplicaStorage disk, boolean mayFound, boolean unwitnessed, LogPosition held)
+      ReplicaContext context,
+      ReplicaStorage disk,
+      boolean mayFound,
+      boolean unwitnessed,
+      LogPosition held)
       throws IOException {
     folder = context.settings().folder();
     file = folder.resolve(NAME);

@@ -1,6 +1,5 @@
 package dev.tern.store.raft.identity;
 
-import java.util.Optional;
 import dev.tern.api.spi.Input;
 import dev.tern.core.Check;
 import dev.tern.core.port.Address;
@@ -16,6 +15,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -186,7 +186,8 @@ public final class IdentityAgent {
 
   /** The same of {@code store.directory}, which must name a second region before that joins. */
   public void nameDirectory(List<Address> nodes) {
-    List<Address> named = nodes.stream().map(it -> it.withEndpoint(StoreSettings.ENDPOINT)).toList();
+    List<Address> named =
+        nodes.stream().map(it -> it.withEndpoint(StoreSettings.ENDPOINT)).toList();
     loop.execute(
         () -> {
           directory = named;
@@ -200,7 +201,8 @@ public final class IdentityAgent {
    * replica of it, and whomever one of them knows as its members.
    */
   public List<Address> mayHoldAbroad(LogPosition log) {
-    List<Address> abroad = directory.stream().filter(it -> !it.region().equals(fixed.region())).toList();
+    List<Address> abroad =
+        directory.stream().filter(it -> !it.region().equals(fixed.region())).toList();
     asksAbroad = !abroad.isEmpty();
     return asksAbroad ? poll.possibleHoldersAbroad(abroad.stream(), log) : List.of();
   }

@@ -1,12 +1,12 @@
 package dev.tern.store.raft.identity;
 
-import dev.tern.api.spi.Malformed;
-import java.util.List;
 import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Message;
 import dev.tern.core.port.Protocol;
+import java.util.List;
 
 /** The only messages that pass between nodes whatever their identities. */
 sealed interface IdentityMessage extends Message {

@@ -1,11 +1,11 @@
 package dev.tern.store.raft.identity;
 
-import dev.tern.store.raft.context.GroupView;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Network;
 import dev.tern.core.port.Peer;
 import dev.tern.store.raft.config.StoreSettings;
+import dev.tern.store.raft.context.GroupView;
 import dev.tern.store.raft.group.guard.LogPosition;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;

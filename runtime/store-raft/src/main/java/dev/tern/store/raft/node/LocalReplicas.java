@@ -126,7 +126,13 @@ public final class LocalReplicas implements ReplicaOwner {
     purge = new ReplicaPurge(platform.background());
     replicas =
         new Replicas(
-            loop, network, self, platform.raft(), platform.background(), platform.memory().ofStore(store.id()), this);
+            loop,
+            network,
+            self,
+            platform.raft(),
+            platform.background(),
+            platform.memory().ofStore(store.id()),
+            this);
 
     Map<Integer, List<Address>> founders = new TreeMap<>();
     InitialMembers.members(settings.founders(), settings.groups())
