@@ -37,7 +37,6 @@ public final class RollbackState {
   private final long run;
   private final ClusterView chart;
   private final BooleanSupplier ofDatabase;
-  private final Runnable changed;
   private final Runnable stop;
   private final DatabaseWitnesses database = new DatabaseWitnesses();
   private final HostVouching hosts;
@@ -77,7 +76,6 @@ public final class RollbackState {
     this.run = self.run();
     this.chart = chart;
     this.ofDatabase = ofDatabase;
-    this.changed = changed;
     this.stop = stop;
     this.hosts =
         new HostVouching(
