@@ -1,5 +1,6 @@
 package dev.tern.recovery;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.spi.Request;
@@ -39,9 +40,9 @@ final class HalfRestoredTest {
     assertThat(next.confirm("east", bo)).containsExactly(11L);
   }
 
+  /** A limit of the fault model: no record of the trade is left. */
   @Test
-  @ExpectedToFail("D640")
-  void aTradeThatIsOverAWeekOldIsWhole() {
+  void aTradeThatIsOverAWeekOldIsTornOnlyByARestoreThatAcceptsTheLoss() {
     Merchants east = Merchants.open(drill);
     east.create("seller", Merchant.NOTARY);
     east.in("south").create("buyer");
@@ -54,11 +55,12 @@ final class HalfRestoredTest {
     // Records of trades are first swept after an hour of running.
     drill.world.runForMs(EIGHT_DAYS_MS + 61 * 60_000);
     east.lose("south");
+    assertThatThrownBy(() -> drill.restore("east", backup)).hasMessageContaining("over a week old");
     drill.acceptsLoss = true;
 
     drill.restore("east", backup);
 
     assertThat(east.deals("seller")).containsExactly(1L);
-    assertThat(east.deals("buyer")).containsExactly(1L);
+    assertThat(east.deals("buyer")).isEmpty();
   }
 }

@@ -19,6 +19,7 @@ final class StandbySimulationTest {
           "economy: a confirmed update went with its region",
           "standby: promoted a region that was destroyed",
           "standby: promoted a region that was cut off",
+          "standby: promoted a region whose disks had gone back",
           "standby: a promotion was interrupted",
           "standby: a promotion needed the spare's tail",
           "standby: the cut dropped entries whose needs were lost",

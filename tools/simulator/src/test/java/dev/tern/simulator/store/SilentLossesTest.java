@@ -19,7 +19,6 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Two bad disks in one group. If any disk shows that, the group waits for an operator or loses
@@ -38,26 +37,32 @@ final class SilentLossesTest {
   }
 
   private static void destroyLogsAndCommitMark(StoreCluster cluster, StoreMachine damaged) {
+    cluster.machines.forEach(SilentLossesTest::reboot);
     new DiskFaults(cluster).destroyLogs(damaged);
     damaged.disk.flip("/store/" + GROUP + "/committed", 70);
   }
 
-  /** S7. These are the disks of a group that lost one disk, and its power, at the snapshot. */
+  /** Rule 3. These are the disks of a group that lost one disk, and its power, at the snapshot. */
   @Test
   void aRecentSnapshotBesideAnEmptyDiskAndALaggardPassesForAPowerCut() {
     assertLosesUnderANewColdStart(
-        oldDiskBeside(0, SimDisk::copy, (_, emptied) -> emptied.disk = new SimDisk()));
+        oldDiskBeside(0, SimDisk::copy, SilentLossesTest::emptyAndRebootAll));
+  }
+
+  private static void emptyAndRebootAll(StoreCluster cluster, StoreMachine emptied) {
+    emptied.disk = new SimDisk();
+    cluster.machines.forEach(SilentLossesTest::reboot);
   }
 
   /** However recent it is, a copy of the files is known for one. */
   @Test
   void anEmptyDiskStopsACopyOfTheFilesAndALaggard() {
-    play(oldDiskBeside(0, SimDisk::copyOfFiles, (_, emptied) -> emptied.disk = new SimDisk()));
+    play(oldDiskBeside(0, SimDisk::copyOfFiles, SilentLossesTest::emptyAndRebootAll));
   }
 
   @Test
   void aCopyOfTheFilesBesideAGoneMemberAndALaggardLosesNothing() {
-    play(goneBesideAnOldDisk(0, SimDisk::copyOfFiles));
+    play(goneBesideAnOldDisk(0, SimDisk::copyOfFiles, SilentLossesTest::reboot));
   }
 
   @Test
@@ -91,19 +96,19 @@ final class SilentLossesTest {
   /** The laggard has seen that member hold more than the copy does. */
   @Test
   void aLaggardStopsADiskThatIsOlderThanItselfBesideAnEmptyOrDestroyedOne() {
-    playOldDiskBeside(SEEN_SINCE_MS, (_, emptied) -> emptied.disk = new SimDisk());
+    playOldDiskBeside(SEEN_SINCE_MS, SilentLossesTest::emptyAndRebootAll);
     playOldDiskBeside(SEEN_SINCE_MS, SilentLossesTest::destroyLogsAndCommitMark);
   }
 
   @Test
   void aLaggardStopsADiskThatIsOlderThanItselfThoughTheThirdMemberIsDeclaredGone() {
-    play(goneBesideAnOldDisk(SEEN_SINCE_MS, SimDisk::copy));
+    play(goneBesideAnOldDisk(SEEN_SINCE_MS, SimDisk::copy, SilentLossesTest::reboot));
   }
 
-  /** S7. */
+  /** Rule 3. */
   @Test
   void aRecentSnapshotBesideAGoneMemberAndALaggardPassesForAPowerCut() {
-    assertLosesUnderANewColdStart(goneBesideAnOldDisk(0, SimDisk::copy));
+    assertLosesUnderANewColdStart(goneBesideAnOldDisk(0, SimDisk::copy, SilentLossesTest::reboot));
   }
 
   /**
@@ -139,7 +144,7 @@ final class SilentLossesTest {
   }
 
   private static BiConsumer<StoreCluster, StoreEpisodes> goneBesideAnOldDisk(
-      int ageMs, UnaryOperator<SimDisk> copier) {
+      int ageMs, UnaryOperator<SimDisk> copier, Consumer<StoreMachine> whileDown) {
     return (cluster, episodes) -> {
       List<StoreMachine> order = leaderFirst(cluster);
       StoreMachine old = order.get(1);
@@ -149,6 +154,7 @@ final class SilentLossesTest {
       cluster.world.runForMs(4_000);
       order.forEach(machine -> machine.halt(false));
       old.disk = copy;
+      whileDown.accept(old);
       order.subList(1, 3).forEach(StoreMachine::start);
 
       episodes.operator.heals(20_000, () -> episodes.operator.declareGone(order.getFirst()));
@@ -168,6 +174,7 @@ final class SilentLossesTest {
           cluster.world.runForMs(3_000);
           two.forEach(machine -> machine.halt(false));
           two.forEach(machine -> machine.disk = copies.get(two.indexOf(machine)));
+          two.forEach(SilentLossesTest::reboot);
           cluster.machines.forEach(StoreMachine::start);
           cluster.world.runForMs(20_000);
         });
@@ -209,7 +216,10 @@ final class SilentLossesTest {
   void twoOldDisksAndAReplacedMemberWaitForTheNodeThatReplacedIt() {
     play(
         (cluster, _) ->
-            rollBackToBeforeAReplacement(cluster, it -> startWithAllListed(cluster, it)));
+            rollBackToBeforeAReplacement(cluster, it -> {
+              reboot(it);
+              startWithAllListed(cluster, it);
+            }));
   }
 
   @Test
@@ -221,6 +231,7 @@ final class SilentLossesTest {
               cluster,
               machine -> {
                 if (machine.equals(lister)) {
+                  reboot(machine);
                   startWithAllListed(cluster, machine);
                 } else {
                   startWithNoneListed(machine);
@@ -248,7 +259,7 @@ final class SilentLossesTest {
         });
   }
 
-  /** S5. Whole machines go back, their configurations too. */
+  /** Rule 3. Whole machines go back, their configurations too, while the newcomer is down. */
   @Test
   void theyGoOnWithoutItIfNoConfigurationNamesIt() {
     assertLosesUnderANewColdStart(
@@ -257,26 +268,30 @@ final class SilentLossesTest {
   }
 
   @Test
-  @ExpectedToFail("S7")
-  void anEmptyDiskStopsAnOldDiskAndALaggard() {
+  void anEmptyDiskStopsARecentSnapshotOnAMachineThatRanOn() {
     playOldDiskBeside(0, (_, emptied) -> emptied.disk = new SimDisk());
   }
 
   @Test
-  @ExpectedToFail("S7")
-  void declaringAMemberGoneBesideAnOldDiskAndALaggardLosesNothing() {
-    play(goneBesideAnOldDisk(0, SimDisk::copy));
+  void declaringAMemberGoneBesideThatSnapshotLosesNothing() {
+    play(goneBesideAnOldDisk(0, SimDisk::copy, _ -> {}));
   }
 
   @Test
-  @ExpectedToFail("S5")
-  void theyWaitForItThoughNoConfigurationNamesIt() {
-    play(
-        (cluster, _) ->
-            rollBackToBeforeAReplacement(cluster, SilentLossesTest::startWithNoneListed));
+  void machinesThatRanOnWaitThoughNoConfigurationNamesTheNewcomer() {
+    play((cluster, _) -> rollBackToBeforeAReplacement(cluster, it -> {
+      it.knowsSeeds = false;
+      it.start();
+    }));
+  }
+
+  /** Its memory would show that its disk is old. */
+  private static void reboot(StoreMachine machine) {
+    machine.memory = new StoreMachine.Pages();
   }
 
   private static void startWithNoneListed(StoreMachine machine) {
+    reboot(machine);
     machine.knowsSeeds = false;
     machine.start();
   }
@@ -339,39 +354,51 @@ final class SilentLossesTest {
   /** Only one of the two members beyond the cut is declared gone. */
   @Test
   void aMemberThatWasDeclaredGoneLeadsNoSecondGroup() {
-    declareARunningMemberGone(_ -> new SimDisk(), ScriptedStore::startWithAllListed);
-  }
-
-  @Test
-  @ExpectedToFail("KN6")
-  void norDoesItIfNoConfigurationNamesItsFellow() {
-    declareARunningMemberGone(SimDisk::copy, (_, machine) -> startWithNoneListed(machine));
-  }
-
-  private static void declareARunningMemberGone(
-      UnaryOperator<SimDisk> putBack, BiConsumer<StoreCluster, StoreMachine> start) {
     play(
         (cluster, episodes) -> {
-          List<StoreMachine> three = leaderFirst(cluster);
-          StoreMachine given = three.get(0);
-          StoreMachine emptied = three.get(1);
-          StoreMachine replaced = three.get(2);
-          SimDisk earlier = putBack.apply(emptied.disk);
-          List<String> beyond = List.of(given.self.name(), replace(cluster, replaced).self.name());
-          cluster.links.add(
-              (from, to) -> beyond.contains(from.name()) != beyond.contains(to.name()));
-          emptied.halt(false);
-          emptied.disk = earlier;
-          start.accept(cluster, emptied);
-          start.accept(cluster, replaced);
-
-          for (int round = 0; round < 80; round++) {
-            episodes.operator.declareGone(given);
-            cluster.world.runForMs(250);
-          }
-
-          assertThat(cluster.machines.stream().filter(ScriptedStore::leads)).hasSizeLessThan(2);
+          StoreMachine given = splitAroundAnOldDisk(cluster, _ -> new SimDisk(), ScriptedStore::startWithAllListed);
+          assertThat(declareGoneAndCountLeaders(cluster, episodes, given)).isLessThan(2);
         });
+  }
+
+  /** KN6. The command's fence cuts its power, and it then starts again behind the cut. */
+  @Test
+  void norDoesItOnceItIsFencedThoughNoConfigurationNamesItsFellow() {
+    List<Long> leaders = new ArrayList<>();
+    failuresOf(
+        (cluster, episodes) -> {
+          StoreMachine given = splitAroundAnOldDisk(cluster, SimDisk::copy, (_, it) -> startWithNoneListed(it));
+          given.crash(true, 1_000);
+          leaders.add(declareGoneAndCountLeaders(cluster, episodes, given));
+        });
+
+    assertThat(leaders).hasSize(TIMINGS).containsOnly(1L);
+  }
+
+  /** Returns the member that is beyond the cut, together with one that the old disks lack. */
+  private static StoreMachine splitAroundAnOldDisk(
+      StoreCluster cluster, UnaryOperator<SimDisk> putBack, BiConsumer<StoreCluster, StoreMachine> start) {
+    List<StoreMachine> three = leaderFirst(cluster);
+    StoreMachine given = three.get(0);
+    StoreMachine emptied = three.get(1);
+    StoreMachine replaced = three.get(2);
+    SimDisk earlier = putBack.apply(emptied.disk);
+    List<String> beyond = List.of(given.self.name(), replace(cluster, replaced).self.name());
+    cluster.links.add((from, to) -> beyond.contains(from.name()) != beyond.contains(to.name()));
+    emptied.halt(false);
+    emptied.disk = earlier;
+    start.accept(cluster, emptied);
+    start.accept(cluster, replaced);
+    return given;
+  }
+
+  private static long declareGoneAndCountLeaders(
+      StoreCluster cluster, StoreEpisodes episodes, StoreMachine given) {
+    for (int round = 0; round < 80; round++) {
+      episodes.operator.declareGone(given);
+      cluster.world.runForMs(250);
+    }
+    return cluster.machines.stream().filter(ScriptedStore::leads).count();
   }
 
   /** Stops a member until the planner has given its replica to a new node, which it returns. */

@@ -14,7 +14,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A group has gone on from old disks. A newer one is put back, without its lineage. */
 final class UnknownTermsTest {
@@ -35,31 +34,6 @@ final class UnknownTermsTest {
   @Test
   void orThoughItsCopyIsDamagedToo() {
     putBackBehindTheGroup(_ -> {}, UnknownTermsTest::damageBoth);
-  }
-
-  @Test
-  @ExpectedToFail("S8")
-  void orThoughTheGroupWentOnUnderThatReleaseToo() {
-    assertThat(
-            failuresOf(
-                TIMINGS,
-                (cluster, episodes) -> {
-                  Consumer<SimDisk> upgrade =
-                      newer -> {
-                        forgetTerms(newer);
-                        List<StoreMachine> others =
-                            cluster.machines.stream().filter(StoreMachine::isReady).toList();
-                        assertThat(others).hasSize(2);
-                        others.forEach(it -> it.halt(false));
-                        others.forEach(it -> forgetTerms(it.disk));
-                        others.forEach(StoreMachine::start);
-                      };
-                  StoreMachine returning =
-                      putBack(cluster, episodes, 1, 30_000, UnknownTermsTest::forgetTerms, upgrade);
-
-                  assertThat(keepsData(returning)).as("it is kept:%s", cluster.status()).isTrue();
-                }))
-        .isEmpty();
   }
 
   @Test

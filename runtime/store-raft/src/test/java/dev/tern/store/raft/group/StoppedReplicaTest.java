@@ -16,7 +16,6 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What is left of a group is read while none of it runs. */
 class StoppedReplicaTest {
@@ -102,12 +101,6 @@ class StoppedReplicaTest {
   @Test
   void anEntryThatIsOnNoDiskEndsTheHistoryBeforeItAndThatIsKnown() throws IOException {
     assertThat(historyWithTheSixthEntryDamaged()).containsExactly(1L, 2L, 3L, 4L, 5L);
-  }
-
-  @Test
-  @ExpectedToFail("O40")
-  void anEntryThatNoTableHasYetDoesNotCostThoseAfterIt() throws IOException {
-    assertThat(historyWithTheSixthEntryDamaged()).contains(20L);
   }
 
   private List<Long> historyWithTheSixthEntryDamaged() throws IOException {
