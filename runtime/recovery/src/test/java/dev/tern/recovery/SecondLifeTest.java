@@ -169,10 +169,10 @@ final class SecondLifeTest {
 
     lose("west");
     // The leaver knows where the actor went only in memory.
+    drill.region("south").keepStoreApart();
     drill.region("south").nodes().forEach(SimNode::crash);
     drill.region("south").nodes().forEach(SimNode::start);
     drill.world.runForMs(10_000);
-    drill.region("south").nodes().forEach(SimNode::vouch);
     drill.restore("north");
     assertThat(drill.region("south").is(Standing.LEAVING)).isTrue();
 

@@ -5,7 +5,7 @@ import dev.tern.core.port.Loop;
 import dev.tern.core.port.Network;
 import dev.tern.core.port.Peer;
 import dev.tern.store.raft.config.StoreSettings;
-import dev.tern.store.raft.context.GroupView;
+import dev.tern.store.raft.wire.GroupView;
 import dev.tern.store.raft.group.guard.LogPosition;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;

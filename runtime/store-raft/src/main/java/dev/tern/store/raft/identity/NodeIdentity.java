@@ -3,7 +3,7 @@ package dev.tern.store.raft.identity;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.port.Address;
-import dev.tern.store.raft.context.GroupView;
+import dev.tern.store.raft.wire.GroupView;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
