@@ -22,7 +22,6 @@ import dev.tern.core.store.Store;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One host's part in its region. Every method must be called on the host's loop. */
@@ -200,10 +199,12 @@ public final class Membership extends ViewRoutes implements Cluster {
   public List<MembershipStatus.Host> hosts() {
     Assignment assignment = chart.assignment();
     int[] shards = new int[assignment.members().size()];
-    IntStream.range(0, Limits.SHARDS)
-        .map(assignment.owners()::get)
-        .filter(owner -> owner != ShardMap.NONE)
-        .forEach(owner -> shards[owner]++);
+    for (int shard = 0; shard < Limits.SHARDS; shard++) {
+      int owner = assignment.owners().get(shard);
+      if (owner != ShardMap.NONE) {
+        shards[owner]++;
+      }
+    }
     List<MembershipStatus.Host> hosts = new ArrayList<>();
     for (Member member : assignment.members()) {
       hosts.add(

@@ -34,6 +34,7 @@ final class DiskFaults {
     note(machine, "came back old");
     SimDisk old = cluster.any(copies.get(machine));
     machine.disk = world.chance(0.3) ? old.copyOfFiles() : old.copy();
+    machine.remembersLastDisk = world.chance(0.5);
   }
 
   void empty(StoreMachine machine) {

@@ -63,6 +63,10 @@ final class StoreMachine {
       pages.remove(name);
     }
 
+    void forgetHeldCommits() {
+      pages.keySet().removeIf(name -> name.endsWith(".held"));
+    }
+
     /**
      * A process that crashes in a write runs on to the end of its turn, and must leave no trace.
      */
@@ -77,6 +81,14 @@ final class StoreMachine {
   SimDisk disk = new SimDisk();
   Pages memory = new Pages();
   int groups;
+
+  /**
+   * Whether its memory still knows how far its last disk had come, when it starts on another. That
+   * hides every other sign of an old disk, so a script must ask for it.
+   */
+  boolean remembersLastDisk;
+
+  private SimDisk lastDisk = disk;
 
   /** Whether its configuration names the nodes that came after the founders. */
   boolean knowsSeeds = true;
@@ -115,6 +127,10 @@ final class StoreMachine {
     SimProcess started = process;
     // A start may then seem earlier than the last, which a replica must get over.
     started.stepWallClock(world.random().nextInt(-60_000, 60_000));
+    if (!disk.equals(lastDisk) && !remembersLastDisk) {
+      memory.forgetHeldCommits();
+    }
+    lastDisk = disk;
     Path root = disk.mount();
     Loop loop = started.newLoop();
     loop.execute(

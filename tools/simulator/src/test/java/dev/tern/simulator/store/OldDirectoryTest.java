@@ -465,7 +465,6 @@ final class OldDirectoryTest {
     for (int i = 0; i < copies.size(); i++) {
       machines.get(i).halt(false);
       machines.get(i).disk = copies.get(i);
-      machines.get(i).memory = new StoreMachine.Pages();
     }
     machines.forEach(StoreMachine::start);
   }

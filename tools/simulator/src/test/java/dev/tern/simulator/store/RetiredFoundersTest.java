@@ -33,6 +33,7 @@ final class RetiredFoundersTest {
     ScriptedStore.play(
         (cluster, episodes) -> {
           List<StoreMachine> founders = retireAndPutBack(cluster, episodes, 3);
+          founders.forEach(it -> it.remembersLastDisk = true);
           List<String> names = founders.stream().map(it -> it.self.name()).toList();
           cluster.links.add((from, to) -> names.contains(from.name()) != names.contains(to.name()));
           founders.forEach(StoreMachine::start);

@@ -37,7 +37,6 @@ final class SilentLossesTest {
   }
 
   private static void destroyLogsAndCommitMark(StoreCluster cluster, StoreMachine damaged) {
-    cluster.machines.forEach(SilentLossesTest::reboot);
     new DiskFaults(cluster).destroyLogs(damaged);
     damaged.disk.flip("/store/" + GROUP + "/committed", 70);
   }
@@ -46,23 +45,18 @@ final class SilentLossesTest {
   @Test
   void aRecentSnapshotBesideAnEmptyDiskAndALaggardPassesForAPowerCut() {
     assertLosesUnderANewColdStart(
-        oldDiskBeside(0, SimDisk::copy, SilentLossesTest::emptyAndRebootAll));
-  }
-
-  private static void emptyAndRebootAll(StoreCluster cluster, StoreMachine emptied) {
-    emptied.disk = new SimDisk();
-    cluster.machines.forEach(SilentLossesTest::reboot);
+        oldDiskBeside(0, SimDisk::copy, (_, emptied) -> emptied.disk = new SimDisk()));
   }
 
   /** However recent it is, a copy of the files is known for one. */
   @Test
   void anEmptyDiskStopsACopyOfTheFilesAndALaggard() {
-    play(oldDiskBeside(0, SimDisk::copyOfFiles, SilentLossesTest::emptyAndRebootAll));
+    play(oldDiskBeside(0, SimDisk::copyOfFiles, (_, emptied) -> emptied.disk = new SimDisk()));
   }
 
   @Test
   void aCopyOfTheFilesBesideAGoneMemberAndALaggardLosesNothing() {
-    play(goneBesideAnOldDisk(0, SimDisk::copyOfFiles, SilentLossesTest::reboot));
+    play(goneBesideAnOldDisk(0, SimDisk::copyOfFiles));
   }
 
   @Test
@@ -96,19 +90,19 @@ final class SilentLossesTest {
   /** The laggard has seen that member hold more than the copy does. */
   @Test
   void aLaggardStopsADiskThatIsOlderThanItselfBesideAnEmptyOrDestroyedOne() {
-    playOldDiskBeside(SEEN_SINCE_MS, SilentLossesTest::emptyAndRebootAll);
+    playOldDiskBeside(SEEN_SINCE_MS, (_, emptied) -> emptied.disk = new SimDisk());
     playOldDiskBeside(SEEN_SINCE_MS, SilentLossesTest::destroyLogsAndCommitMark);
   }
 
   @Test
   void aLaggardStopsADiskThatIsOlderThanItselfThoughTheThirdMemberIsDeclaredGone() {
-    play(goneBesideAnOldDisk(SEEN_SINCE_MS, SimDisk::copy, SilentLossesTest::reboot));
+    play(goneBesideAnOldDisk(SEEN_SINCE_MS, SimDisk::copy));
   }
 
   /** Rule 3. */
   @Test
   void aRecentSnapshotBesideAGoneMemberAndALaggardPassesForAPowerCut() {
-    assertLosesUnderANewColdStart(goneBesideAnOldDisk(0, SimDisk::copy, SilentLossesTest::reboot));
+    assertLosesUnderANewColdStart(goneBesideAnOldDisk(0, SimDisk::copy));
   }
 
   /**
@@ -144,7 +138,7 @@ final class SilentLossesTest {
   }
 
   private static BiConsumer<StoreCluster, StoreEpisodes> goneBesideAnOldDisk(
-      int ageMs, UnaryOperator<SimDisk> copier, Consumer<StoreMachine> whileDown) {
+      int ageMs, UnaryOperator<SimDisk> copier) {
     return (cluster, episodes) -> {
       List<StoreMachine> order = leaderFirst(cluster);
       StoreMachine old = order.get(1);
@@ -154,7 +148,6 @@ final class SilentLossesTest {
       cluster.world.runForMs(4_000);
       order.forEach(machine -> machine.halt(false));
       old.disk = copy;
-      whileDown.accept(old);
       order.subList(1, 3).forEach(StoreMachine::start);
 
       episodes.operator.heals(20_000, () -> episodes.operator.declareGone(order.getFirst()));
@@ -174,7 +167,6 @@ final class SilentLossesTest {
           cluster.world.runForMs(3_000);
           two.forEach(machine -> machine.halt(false));
           two.forEach(machine -> machine.disk = copies.get(two.indexOf(machine)));
-          two.forEach(SilentLossesTest::reboot);
           cluster.machines.forEach(StoreMachine::start);
           cluster.world.runForMs(20_000);
         });
@@ -216,10 +208,7 @@ final class SilentLossesTest {
   void twoOldDisksAndAReplacedMemberWaitForTheNodeThatReplacedIt() {
     play(
         (cluster, _) ->
-            rollBackToBeforeAReplacement(cluster, it -> {
-              reboot(it);
-              startWithAllListed(cluster, it);
-            }));
+            rollBackToBeforeAReplacement(cluster, it -> startWithAllListed(cluster, it)));
   }
 
   @Test
@@ -231,7 +220,6 @@ final class SilentLossesTest {
               cluster,
               machine -> {
                 if (machine.equals(lister)) {
-                  reboot(machine);
                   startWithAllListed(cluster, machine);
                 } else {
                   startWithNoneListed(machine);
@@ -269,29 +257,29 @@ final class SilentLossesTest {
 
   @Test
   void anEmptyDiskStopsARecentSnapshotOnAMachineThatRanOn() {
-    playOldDiskBeside(0, (_, emptied) -> emptied.disk = new SimDisk());
+    playWithNoReboot(oldDiskBeside(0, SimDisk::copy, (_, emptied) -> emptied.disk = new SimDisk()));
   }
 
   @Test
   void declaringAMemberGoneBesideThatSnapshotLosesNothing() {
-    play(goneBesideAnOldDisk(0, SimDisk::copy, _ -> {}));
+    playWithNoReboot(goneBesideAnOldDisk(0, SimDisk::copy));
   }
 
   @Test
   void machinesThatRanOnWaitThoughNoConfigurationNamesTheNewcomer() {
-    play((cluster, _) -> rollBackToBeforeAReplacement(cluster, it -> {
-      it.knowsSeeds = false;
-      it.start();
-    }));
+    playWithNoReboot(
+        (cluster, _) -> rollBackToBeforeAReplacement(cluster, SilentLossesTest::startWithNoneListed));
   }
 
-  /** Its memory would show that its disk is old. */
-  private static void reboot(StoreMachine machine) {
-    machine.memory = new StoreMachine.Pages();
+  private static void playWithNoReboot(BiConsumer<StoreCluster, StoreEpisodes> script) {
+    play(
+        (cluster, episodes) -> {
+          cluster.machines.forEach(it -> it.remembersLastDisk = true);
+          script.accept(cluster, episodes);
+        });
   }
 
   private static void startWithNoneListed(StoreMachine machine) {
-    reboot(machine);
     machine.knowsSeeds = false;
     machine.start();
   }
