@@ -1,6 +1,6 @@
 # D640. The restore of one region left its trades with others half applied
 
-**Partly fixed.** A restore of lost regions no longer tears a trade for want of room unless it is given `--accept-data-loss`.
+**Fixed** as far as can be: no trade is torn without `--accept-data-loss`. One of which no record is left is a limit of [the fault model](../../docs/promises.md#what-no-system-avoids).
 
 **Showed** A buyer in a region that was lost had his gold again after the restore, while the seller elsewhere kept it too. Nothing listed such trades.
 
@@ -28,7 +28,7 @@ Nothing can give back a part of which no record is left, and a survivor cannot k
 
 **Test** `RestoredTradesTest#aRegionThatIsLostAmidTradesAndMovesLeavesNoneTorn`, and the five cases after it. `FullTradeRecordsTest` has the refusals.
 
-**Test of what is left** `HalfRestoredTest#aTradeThatIsOverAWeekOldIsWhole` is marked as expected to fail. Its restore takes `--accept-data-loss`.
-
 **Checked** By a second reading of the changes to `RestoredTradesTest`, which run in virtual time. The case of a coordinator that lacks too many trades keeps its assertions, and adds the refusal.
 `FullTradeRecordsTest` replaces the case of a full ring, and tries both sides of its limit. It had lost the check that a restore which goes ahead names the actor. `#oneThatAcceptsTheLossStillNamesTheActor` puts that back.
+
+**Test of the limit** `HalfRestoredTest#aTradeThatIsOverAWeekOldIsTornOnlyByARestoreThatAcceptsTheLoss`.

@@ -1,8 +1,6 @@
 # G110. After a second directory had given way, its actors lived twice
 
-**A limit.** What is left takes [two bad disks](../two-bad-disks.md#g60-g61-and-g110) from before any other region joined, and a second reading found no way to close it.
-
-Partly fixed. The region now stops and claims those names again. Another that asks before then is still granted them.
+**Fixed.** A second region joins only once the first [lists it](../remedies.md), so old disks wait for it. What this page calls left takes the configuration going back too, which is a limit of [the fault model](../../docs/promises.md#what-no-system-avoids).
 
 **Showed** The founding region came back, cut off, on a snapshot from before the others had joined, and created 20 actors under unused names. The cut healed, and its directory [gave way](G61-a-second-directory-runs-on.md).
 The region served on, since it had confirmed nothing between the snapshot and its return, and no witness missed a mark. Another region then used those names. All 20 lived twice, and both instances confirmed updates.

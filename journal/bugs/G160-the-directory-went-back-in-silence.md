@@ -1,5 +1,7 @@
 # G160. In a cluster of several regions the directory went back in silence, and actors lived twice
 
+**Fixed.** `tern vouch` [is gone](../remedies.md), so only the absent region, its promotion or its restore ends the directory's wait.
+
 **Showed** Three regions had three nodes each. One region was cut off, and another first used 20 names. Then one member of the directory lost its disk, and a second came back on a recent copy of its files.
 The cut healed, and `tern status` found nothing wrong. All 20 actors were created again, and both instances confirmed updates. So it was if the first member stayed dead and was declared gone.
 
@@ -15,11 +17,8 @@ An earlier fix counted a copy of the directory's files as an empty disk in any c
 **Test** `DirectoryLossesTest#soIsASnapshotOfTheVolume` was the marked case. `DirectoryGoesBackTest` has the hosts' side, and `OldStoreIT#aDirectoryThatWentBackIsGivenItsNamesAgain` real processes.
 One seed in seven takes the directory back. The planted bugs `G160-…` each remove one part of the fix.
 
-**Left** `tern vouch` ends the wait without the names of the regions that have not answered. If the directory did go back, their actors can be created again. (`tern lose` [no longer does](G220-a-lost-regions-names-were-granted-before-its-restore.md).)
-So can those of a region whose join was lost, while it is cut off and no other has heard of it. Each takes two bad disks of the directory first.
-
 **Cost** After most of the directory's members restart, new plain names wait for a second or two, or for as long as a region is away. Before, declaring that region's member gone was enough.
 
 **Attacked, before the check** On real processes, with two and with three regions of one node, each node in turn was moved to a copy of its files, and new names were granted after each move. With all moved at once the directory waited, and the runbook's word ended that. `tern status` then suggests `tern accept-loss`, which is refused there. The case that first showed the bug was not run again.
 
-**Test of what is left** `DirectoryGoesBackTest#thatWordDoesNotGiveAwayANameOfTheAbsentRegion` is expected to fail. It gives `tern vouch`.
+**Test of the wait** `DirectoryGoesBackTest#noNameOfTheAbsentRegionIsGivenAwayHoweverLongItIsAway`, and `SitesTest#aPromotionEndsTheWaitsOfTheDirectoryAndOfARegionThatHasRestarted`.

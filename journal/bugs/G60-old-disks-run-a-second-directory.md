@@ -1,8 +1,6 @@
 # G60. Old disks of the founding region ran a second directory, which gave away other regions' names
 
-**A limit.** What is left takes [two bad disks](../two-bad-disks.md#g60-g61-and-g110) from before any other region joined, and a second reading found no way to close it.
-
-Partly fixed. What is left is [G61](G61-a-second-directory-runs-on.md), for disks from before any other region joined.
+**Fixed.** A second region joins only once the first [lists it](../remedies.md), so old disks wait for it. What this page calls left takes the configuration going back too, which is a limit of [the fault model](../../docs/promises.md#what-no-system-avoids).
 
 **Showed** In the store's simulator, a region came back, cut off, on disks from before two others had joined. Its three replicas were a whole directory, and elected a leader.
 After the healing another region, whose own disks were sound, was granted a name that the third one owned. That forks an actor. In about one timing in fifteen the old directory also destroyed the true one.
@@ -22,5 +20,3 @@ The line in `HostLoop` that tells the adapter the count has no case, and none of
 The case again asserts that the true directory serves, and now lets no timing fail. Whether it still needs the count of regions or the planner's fix was not tried.
 
 **Found by** A reviewer who had not written the code, in [a second look](../second-look.md).
-
-**Test of what is left** The old directory grants names until it hears of the others, as in [G61](G61-a-second-directory-runs-on.md). Its case `OldDirectoryTest#norIsTheNameGivenToThatRegionItselfBeforeItHearsOfTheOthers` is expected to fail.

@@ -1,8 +1,6 @@
 # G61. A second directory on old disks ran on, stopped the true one, and could grant a name twice
 
-**A limit.** What is left takes [two bad disks](../two-bad-disks.md#g60-g61-and-g110) from before any other region joined, and a second reading found no way to close it.
-
-Partly fixed. Until it hears from another, the region that went back can be granted such a name itself.
+**Fixed.** A second region joins only once the first [lists it](../remedies.md), so old disks wait for it. What this page calls left takes the configuration going back too, which is a limit of [the fault model](../../docs/promises.md#what-no-system-avoids).
 
 It was what was left of [G60](G60-old-disks-run-a-second-directory.md).
 

@@ -1,5 +1,7 @@
 # K10. A region that was declared lost, but is only cut off, goes on confirming
 
+**Fixed.** `tern vouch` [is gone](../remedies.md), and `--not-lost` with it. A fence that lies is a limit of [the fault model](../../docs/promises.md#what-no-system-avoids), which `FencingTest` shows.
+
 **Showed** A cut-off region was declared lost, and its actors were restored elsewhere. Both sides then confirmed updates of one actor. Those of the cut-off side never reached the cluster.
 It took an operator who ran `tern lose --accept-data-loss` without the runbook's first step, which was to keep clients away from the region.
 
@@ -30,13 +32,9 @@ and `tern vouch` asks the directory first. What the cut-off side confirmed until
 **Test** `FencingTest#aRegionThatIsOnlyCutOffConfirmsNothingOnceItsActorsLiveElsewhere` is run B. It was marked as failing, and passes. `aRegionThatIsOnlyCutOffGoesOnConfirming` is run A.
 `FenceIT` does it with real processes, and the recovery seeds check it.
 
-**Remains** A fence that exits with 0 while a node runs, and a false `tern vouch --not-lost`, are outside the fault model.
-
 **Attacked** By reading. None of the five promises asks a cut-off region to confirm, so they alone would allow a fix; it is 1 and 3 that forbid it. A region that
 [restarts while cut off](K7-disks-that-go-back-together.md) does confirm nothing, but a restart is an event that it can see, and there is none in B.
 
 **Attacked again** By reading. The three runs hold, and 1 and 2 alone make the proof. It shows that promises conflict, and not that the fork cannot be prevented: asking the directory at each call would do that, at the price of 1.
 
 **Found by** The reviewers of `675720e5`, among the limits that its documents admitted.
-
-**Test of what is left** `FencingTest#norIfItsFenceReportedSuccessAndStoppedNothing` is marked as expected to fail. No case has a false `tern vouch`.

@@ -1,6 +1,6 @@
 # K7. A store whose disks all went back together served old state as confirmed
 
-**A limit.** What is left takes [two bad disks](../two-bad-disks.md#k7). The last 0.3 s of a host could be noticed, though not saved; the rest cannot.
+**Fixed** where a standby, or the memory of a machine that has not rebooted, knows better. The rest is a limit of [the fault model](../../docs/promises.md#what-no-system-avoids). The word `tern vouch`, of which this page tells, [is gone](../remedies.md).
 
 **Showed** All three disks of a region were put back to one earlier moment, as from a snapshot of its machines. The region then confirmed a read that lacked later
 updates, of an actor that had since moved to another region. So it was too with a store of one node.

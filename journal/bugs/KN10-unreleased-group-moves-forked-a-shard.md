@@ -1,11 +1,12 @@
 # KN10. Moving shards between store groups forked a shard
 
-**Open.**
+**Fixed.** It was [S5](S5-old-disks-and-a-move.md), and no shard had moved.
 
 **Found by** The simulator's seeds.
 
-**Showed** That code [did not land](../unlanded.md). The cause is unknown, so nobody has shown that it lies only there.
+**Showed** In growth seed 1076, group 0 moved onto three new nodes, and the three founders then started on old disks with an empty `store.seeds`. They elected a second leader.
+On real nodes the witnesses stopped those founders, whose evidence then stopped the sound nodes too.
 
-**Left to try** Apply the diff, and trace the seed.
+**Fix** The members that replace founders keep telling them so, a machine remembers its retired replica, and evidence names the store that it is about. [Remedies](../remedies.md) has the options.
 
-**Test** Growth seed 1076, with that diff.
+**Test** `RetiredFoundersTest`, and `RollbackStateTest#evidenceStopsOnlyAHostWhoseStoreHasThatColdStart`.

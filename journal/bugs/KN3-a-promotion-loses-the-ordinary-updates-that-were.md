@@ -1,6 +1,6 @@
 # KN3. A promotion loses the ordinary updates that were not yet shipped
 
-**Partly fixed.** Nothing is lost unasked any more, which was WD9. The loss itself is a limit.
+**Fixed** as far as can be: nothing is lost unasked. The loss itself is a limit of [the fault model](../../docs/promises.md#what-no-system-avoids).
 
 **Found by** A reading of the project's own records.
 
@@ -16,4 +16,4 @@ To ask only when more than half a second is at stake is not possible. A region t
 
 **Test** `SitesTest#whatARegionConfirmedBehindACutIsNotGivenUpUnasked`. The standby seeds and `./tern promises destroyed` hold the loss to 0.5 s while links are healthy.
 
-**Test of what is left** `SitesTest#anUpdateThatWasConfirmedAndNotYetShippedOutlivesAPromotion` is marked as expected to fail.
+**Test of the limit** `SitesTest#aPromotionKeepsWhatWasShippedAndLosesWhatWasConfirmedBehindACut`.

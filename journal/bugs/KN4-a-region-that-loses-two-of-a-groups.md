@@ -1,6 +1,6 @@
 # KN4. A region that loses two of a group's three disks must be declared lost and restored
 
-**Open.**
+**Fixed.** With no standby it is a limit of [the fault model](../../docs/promises.md#what-no-system-avoids).
 
 **Found by** A reading of the project's own records.
 
@@ -8,9 +8,10 @@
 
 **Takes** outside: two bad disks. **Evidence** real (first half), reading.
 
-**No fix is possible** An update is confirmed once two disks have it, or one crash would stop the group. If both are lost, it is on none.
-The third disk is the same whether or not they confirmed anything after it, so the group cannot go on by itself. The unnoticed case is [S7](S7-old-disk-beside-a-bad-one.md)'s, which has the proof and the marked cases.
-
 **Test** `EmptyDisksIT#whatOnlyTheDisksThatAreLeftHoldIsBackedUpAndRestored`.
 
-**Test of what is left** What only two bad disks held is on no other, as in [S7](S7-old-disk-beside-a-bad-one.md). Its case `SilentLossesTest#anEmptyDiskStopsAnOldDiskAndALaggard` is expected to fail.
+**Cause** With standbys as the default, the runbook still restored the third disk. That left 10 of 50 confirmed updates, and the end of the restore deleted the standby, which had all 50.
+
+**Fix** `tern lose` refuses while the region can be promoted, a lost region's standby is kept, and every message names the promotion first. [Remedies](../remedies.md) has the options.
+
+**Test of the fix** `SitesTest#aRegionThatCanBePromotedIsNotLost`, and the standby seeds that put a store back.

@@ -1,6 +1,6 @@
 # KN6. A node that was declared gone but still runs can serve as a second group
 
-**Open.**
+**Fixed.** A fence that lies is a limit of [the fault model](../../docs/promises.md#what-no-system-avoids).
 
 **Found by** A reading of the project's own records.
 
@@ -8,7 +8,8 @@
 
 **Takes** operator, and old disks. **Evidence** reading.
 
-**Why no fix is possible** Of the three members that the old disks name, one was replaced long ago, one is put back to before that, and the third is declared gone. No configuration names the replacement. The first two have the same disks and hear the same
-whether the third is dead or only cut off. If it is dead, `tern gone` must let them go on. So only the operator can keep this from happening, by stopping a node before he declares it gone, or by listing every store node in `store.seeds`.
+**Cause** The two on the near side hear the same whether the third is dead or cut off, and nothing made sure that it was dead.
 
-**Test** `SilentLossesTest#norDoesItIfNoConfigurationNamesItsFellow` is expected to fail. `#aMemberThatWasDeclaredGoneLeadsNoSecondGroup` has the lists, and passes.
+**Fix** `tern gone` runs `fence.node_command` before any group goes on. A machine that has lost its power has no [record of its last run](../last-run.md), and so cannot resume with its fellow.
+
+**Test** `SilentLossesTest#norDoesItOnceItIsFencedThoughNoConfigurationNamesItsFellow`, `CommandFenceTest`, and `EmptyDisksIT#ifThatRegionNeverReturnsItsNodeIsFencedAndItIsPromoted`.

@@ -1,6 +1,6 @@
 # KN7. A restore into a new cluster fences nothing
 
-**Partly fixed.**
+**Fixed** as far as can be. A cluster that is started again is a limit of [the fault model](../../docs/promises.md#what-no-system-avoids).
 
 **Found by** A reading of the project's own records.
 
@@ -14,4 +14,4 @@
 
 **Test** `RestoreQuestionsTest`.
 
-**Test of what is left** `FencingTest#norIfItsWholeClusterIsStartedAgainBesideItsRestore` is expected to fail. It starts the old machines again.
+**Test of the limit** `FencingTest#aClusterThatIsFencedForItsRestoreIsOffUntilSomebodyStartsItAgain`.

@@ -1,6 +1,6 @@
 # KN9. A replaced site shows old views until it hears of its promotion
 
-**Open.** No fix keeps promise 5.
+**A limit** of [the fault model](../../docs/promises.md#what-no-system-avoids). No fix keeps promise 5.
 
 **Found by** A reading of the project's own records.
 
@@ -11,4 +11,4 @@ It has the same disks and hears the same in both. Only a fence that keeps the ma
 
 **Tried** A shard that had restarted refused the calls of copies too, until another region had answered it. The marked case then passed, and `StoreGoesBackTest#aRegionThatRestartsWhileCutOffServesTentativelyAndConfirmsNothing` failed. Those are the two runs above, so it was undone.
 
-**Test** `SitesTest#anOldSiteBehindACutAcceptsNoUpdateThatItCanNeverDecide` is expected to fail. The standby seeds excuse such views only until every host of the old site has a topology that replaces it.
+**Test** `SitesTest#anOldSiteBehindACutAnswersOnlyTentativelyAndStopsOnceItHears`. The standby seeds excuse such views only until every host of the old site has a topology that replaces it.

@@ -1,8 +1,6 @@
 # O40. A backup of stopped disks dropped the newer disk for old ones of a later term
 
-**A limit.** What is left takes at least [two bad disks](../two-bad-disks.md#o40). Nothing can bring that entry back, though some of those after it could be applied.
-
-Partly fixed. After a crash, it still ends early if no table has that entry.
+**Fixed.** A standby has the entry that is damaged in every log, and the region is promoted. With no standby it is a limit of [the fault model](../../docs/promises.md#what-no-system-avoids).
 
 **Showed** By reading, and then on a real cluster. A region's disks go back, and elect a leader before the other regions stop it. The operator puts back a newer disk, which is kept aside, and follows the runbook.
 The old disks reached entry 109 of term 3, and the kept replica, which alone had 60 confirmed updates, entry 103 of term 2. `tern backup --stopped` would have left those out, and a restore cannot be repeated.

@@ -1,6 +1,6 @@
 # S181. After an accepted loss, a reminder or letter gets a second turn at an actor that lost nothing
 
-**Partly fixed.** All but the last three paragraphs tell of the time before that.
+**Fixed** as far as can be. A restored actor cannot know what it did after its backup, which is a limit of [the fault model](../../docs/promises.md#what-no-system-avoids). All but the last three paragraphs tell of the time before the fix.
 
 **Shows** One region had two groups. 40 actors each set a reminder for another, and all fired. One group then accepted a loss, and 6 receivers had a second turn. The operator had agreed to lose updates, and not to have others applied twice.
 
@@ -26,4 +26,4 @@ To set aside their reminders too killed ones that could not have fired (R3103), 
 
 **Left** An update that a restore undid is taken for new if a client, a survivor's journal or a survivor's unacknowledged letter brings it again. Nothing tells it from one that waited out the loss, and to set aside the letters of all those would stop far more than it saves.
 
-**Test of what is left** `DoubtfulEffectsTest#norOneThatASurvivorsUnacknowledgedLetterReachesAgain` is marked as expected to fail.
+**Test of the limit** `DoubtfulEffectsTest#butALetterThatASurvivorSendsAgainHasASecondTurn`.

@@ -1,6 +1,6 @@
 # S5. Disks from before a move went on without the node that the group moved to, and deleted its replica
 
-**A limit.** What is left takes [two bad disks](../two-bad-disks.md#s5), and a second reading found no way to close it.
+**Fixed** while a node that came since can be reached, or the machines have not rebooted: see [KN10](KN10-unreleased-group-moves-forked-a-shard.md). The rest is a limit of [the fault model](../../docs/promises.md#what-no-system-avoids).
 
 **Showed** C was replaced by N. Later A and B came back on copies from before that, C returned, and N started 2 s late. The three went on, and N deleted the last copy of their writes. `accept-loss` likewise went on from C while N was only down, and a member that was declared gone could lead a second group with N.
 

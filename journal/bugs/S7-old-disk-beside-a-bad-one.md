@@ -1,6 +1,6 @@
 # S7. An old disk beside an empty, damaged or old one lost in silence what the laggard lacked
 
-**A limit.** What is left takes [two bad disks](../two-bad-disks.md#s7), and a second reading found no way to close it.
+**Fixed** for machines that have not rebooted, whose [memory shows the old disk](../remedies.md). The rest is a limit of [the fault model](../../docs/promises.md#what-no-system-avoids).
 
 **Showed** `second` was confirmed, and a later confirmed read gave `["first"]`, while `tern status` found nothing wrong.
 

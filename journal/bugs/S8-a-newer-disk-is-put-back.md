@@ -1,6 +1,6 @@
 # S8. A newer disk that was put back after an unnoticed loss was overwritten, or served another history
 
-Fixed. A log whose terms are unknown now counts as an empty disk, and is kept aside.
+**Fixed.** What is left needs two bad disks first, and then logs from before disk format 4 or a window of one fsync. So it is within a limit of [the fault model](../../docs/promises.md#what-no-system-avoids).
 
 **Showed** After a loss such as [S7](S7-old-disk-beside-a-bad-one.md)'s, the right disk came back. If the group had used the same term again, that replica
 served `5, 6, 7` where its leader had `5, 26, 27`. If the leader's log began after the disk's end, a snapshot replaced the last copy of 20 confirmed entries.
@@ -37,5 +37,3 @@ And a disk of a later term [was elected, and had two sound ones kept aside](O42-
 A directory of one member on an old disk was kept aside, as it should be. The disks of older releases and damaged lists were only read.
 
 **Found by** The reviewers of `675720e5`.
-
-**Test of what is left** `UnknownTermsTest#orThoughTheGroupWentOnUnderThatReleaseToo` is expected to fail.

@@ -1,5 +1,7 @@
 # U163. A backup of format 2 passed for whole, though letters had gone on
 
+**Fixed** as far as can be: the restore refuses unless it is told. Those files never held the letters, which is a limit of [the fault model](../../docs/promises.md#what-no-system-avoids).
+
 **Showed** A restore took such a backup without a word, though it can lose or double what letters carry, as in [U7](U7-letter-between-two-reads-of-a-backup.md).
 
 **Found by** a tester, by reading.
@@ -13,5 +15,3 @@
 **Cost** Such a restore needs `--accept-data-loss`.
 
 **Attacked** On real processes, two backups of `675720e5` were restored into new clusters. One without letters was taken as before. One with a letter between multi-instance actors was refused, and with `--accept-data-loss` it was restored with that letter applied once.
-
-**Test of what is left** With `--accept-data-loss`, a letter that went on between two reads is lost or doubled, as in [U7](U7-letter-between-two-reads-of-a-backup.md). Its case `BackupGapsTest#aLetterThatWasConfirmedBeforeTwoSeparateBackupsGetsItsTurn` is expected to fail.

@@ -1,0 +1,63 @@
+# No remedy destroys the last copy, or forks an actor
+
+## The problem
+
+Each of these was shown on real processes or in the simulator.
+
+- A region lost two disks of three. The status and the runbook led to a restore of the third, which left **10 of 50** confirmed updates. The ready standby had all 50, and was deleted when the restore ended.
+- `tern vouch` and `tern gone` took an operator's word for something that he could not know. A wrong word forked actors (K10, S164, G160, KN6).
+- Retired founders that started on old disks served as a second store in 5 of 5 timings (KN10). With two regions they were caught, and their evidence stopped the sound nodes too.
+- Disks from before a second region joined ran a second directory (G60, G61, G110).
+
+## A standby is never given up
+
+`tern lose` rehearses a promotion, with the promotion's own minute of patience, and refuses if that works. A lost region's standby and spare stay on disk until an operator deletes them.
+
+| option | why not |
+| --- | --- |
+| Refuse whenever the topology says *ready* | A region and its standby can be destroyed together, and then neither could be lost. |
+| A flag that loses it all the same | Whoever is sent there by an old runbook would add the flag. A promotion is never worse. |
+| Delete the standby once the restore has ended | The restore cannot know that it was given that copy's newest replica. |
+
+## `tern vouch` is gone
+
+It ended three waits: of a region that restarted while another is silent, of the directory after a cold start, and of a PostgreSQL region without most of its witnesses.
+
+| option | why not, or why |
+| --- | --- |
+| Remove only `--not-lost`, and the effects on the directory and on a database | The first plan. The plain word would remain, and on old disks it lets an actor that was handed to the silent region live twice. |
+| Let the standby vouch | It knows of every handover only together with the spare. With three regions those are all the others. |
+| **Remove it** | Chosen. The silent region returns, or is fenced and promoted or lost, which was tested during both waits. A database's witnesses are replaced under their names. |
+
+**The price** is time. A region that restarts while another is merely cut off confirms nothing until the cut heals, unless the other is promoted. A region on PostgreSQL cannot shrink from several nodes to one.
+The directory still reads the word in logs of disk formats 6 and 7, since its replicas must replay those alike.
+
+## `tern gone` runs a fence
+
+It has its own program, `fence.node_command`. A third argument for `fence.command` would have made every existing program power off the whole region.
+The machine must lose its power: a killed process leaves its [record](last-run.md), on which it could resume beside a member that the old disks do not know.
+
+## Retired founders
+
+| part | what it covers | cost |
+| --- | --- | --- |
+| Each replica notes in `/dev/shm`, at every tick, a committed entry that its disk holds. The note outlasts a clean stop and the replica's retirement. | Any old disk on a machine that has not rebooted, even behind a cut. | Two stores a tick. |
+| A member of group 0 that is no founder tells the founders that have left, five times a second. A group whose members have all restarted listens for 0.8 s first. | Rebooted founders that can reach such a member. | Up to 0.8 s at a cold start. Dials to dead addresses, once a founder has been replaced. |
+| Evidence of a rollback names its cold start. A host stops only if its store has that one, and a host that stops gives up its shards. | The sound nodes, if a second store forms all the same. | None. |
+
+The [record of the last run](last-run.md) could not serve as the note. It starts from the verdict's mark, which a sound disk may not have reached, and it holds entries that a new leader may overwrite.
+The note is not heeded for a directory that spans regions, since [they give it back what it lacks](directory-check.md), and a wait would end only in a restore.
+In the simulator that memory at first hid every other sign of an old disk from the tests of those, so a script now asks for it.
+
+## A second region is listed first
+
+`tern init` of a region waits until the cluster's only region names one of its nodes in `store.directory`. A directory that has never been seen to spread waits for those nodes after a restart.
+The file `directory.spread` ends that for good, or a cluster whose second region has left would wait for it after every power cut.
+
+## What is left
+
+[The fault model](../docs/promises.md#what-no-system-avoids) states it. Three arguments cover it, each by two runs that a node cannot tell apart.
+
+- **Old disks.** They lose power at noon, or are copied at noon and started later, out of reach of all who heard more. The first must serve. [Two bad disks](two-bad-disks.md) has the attempts to refute this.
+- **No copy.** An update is confirmed just before all its copies are destroyed, or is never made. Only a further copy before the answer helps, which is `@Survives`.
+- **Replaced sites.** A region is cut off, or is also replaced. It must serve in the first.
