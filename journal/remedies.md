@@ -19,6 +19,10 @@ Each of these was shown on real processes or in the simulator.
 | A flag that loses it all the same | Whoever is sent there by an old runbook would add the flag. A promotion is never worse. |
 | Delete the standby once the restore has ended | The restore cannot know that it was given that copy's newest replica. |
 
+`tern promote --stopped` first ships what the disks that are left hold beyond the standby. It does so before the seal, as the region's own shipper would.
+To add it after the seal, like the spare's tail, was the first idea. But two commands could then find different cuts, and one group would keep an entry whose cause another had dropped.
+Only entries that a disk knows to be committed are shipped, and none past a cold start, since other groups' entries name positions, and those must mean the same entries.
+
 ## `tern vouch` is gone
 
 It ended three waits: of a region that restarted while another is silent, of the directory after a cold start, and of a PostgreSQL region without most of its witnesses.

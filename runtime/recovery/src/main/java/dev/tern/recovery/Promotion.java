@@ -118,7 +118,7 @@ public final class Promotion {
                     : CompletableFuture.failedFuture(failure));
   }
 
-  private static boolean isReady(Standby plan) {
+  static boolean isReady(Standby plan) {
     return plan.phase() == Phase.READY || plan.phase() == Phase.PROMOTING;
   }
 

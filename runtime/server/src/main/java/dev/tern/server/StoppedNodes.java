@@ -1,5 +1,6 @@
 package dev.tern.server;
 
+import dev.tern.store.raft.node.StoppedLogs;
 import dev.tern.core.port.Address;
 import dev.tern.core.store.StoppedStore;
 import dev.tern.server.config.BadConfig;
@@ -70,16 +71,29 @@ public final class StoppedNodes implements AutoCloseable {
       throw new BadConfig("none of these nodes has its disk; name another, or restore a backup");
     }
     if (!store.fixed().inDatabase()) {
-      StoreSettings.Node self =
-          new StoreSettings.Node(config.name(), config.zone(), config.address());
-      Path scratch = Files.createTempDirectory(Files.createDirectories(room), "replicas");
-      return new StoppedReplicas(store, config.store().settingsOf(self), nodes, scratch, progress);
+      return new StoppedReplicas(store, settingsOf(config), nodes, scratchIn(room), progress);
     }
     if (!(config.store().postgresUrl() instanceof String url)) {
       throw new BadConfig(store + " keeps its shards in PostgreSQL; set store.postgres_url");
     }
     String schema = PostgresDatabase.schemaOf(config.cluster(), config.region());
     return new StoppedDatabase(new PostgresDatabase(url, schema, store.database(), false));
+  }
+
+  /** The same, for only the logs of a region's own store, which a promotion may yet ship. */
+  public StoppedLogs openLogs(String region, Path room) throws IOException {
+    if (store == null || config == null || !store.fixed().region().equals(region)) {
+      throw new BadConfig("none of these nodes has a disk of " + region + "; name another");
+    }
+    return new StoppedLogs(store, settingsOf(config), nodes, scratchIn(room));
+  }
+
+  private static StoreSettings settingsOf(NodeConfig node) {
+    return node.store().settingsOf(new StoreSettings.Node(node.name(), node.zone(), node.address()));
+  }
+
+  private static Path scratchIn(Path room) throws IOException {
+    return Files.createTempDirectory(Files.createDirectories(room), "replicas");
   }
 
   @Override

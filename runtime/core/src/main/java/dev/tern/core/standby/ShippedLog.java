@@ -1,10 +1,9 @@
 package dev.tern.core.standby;
 
 import dev.tern.core.store.LogVector;
-import org.jspecify.annotations.Nullable;
 
 /** One group's committed log, as its leader shows it to the {@link Shipper}. */
-public interface ShippedLog {
+public interface ShippedLog extends LogSpans {
   /** Enough for 100 MB/s over a round trip of 300 ms. */
   int WIDEST_WINDOW_BYTES = 32 << 20;
 
@@ -14,21 +13,11 @@ public interface ShippedLog {
   }
 
   /** The last position that is applied here. It is beyond all that earlier leaders committed. */
+  @Override
   long end();
 
   /** The group's vector, as of {@link #end} or later. */
   LogVector vector();
-
-  /** False if the log certainly never had this point: it ends before it, or has another stamp. */
-  boolean mayHold(LogPoint point);
-
-  /**
-   * What follows a position before {@link #end}. It stops before the entry that would take it past
-   * {@code maxBytes}, unless that is the first.
-   *
-   * @return null if those entries are no longer kept
-   */
-  @Nullable LogSpan read(long after, int maxBytes);
 
   /**
    * Takes a snapshot now, or an earlier one that the log follows on from, and copies it to a region

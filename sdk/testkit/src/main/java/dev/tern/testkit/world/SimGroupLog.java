@@ -1,5 +1,7 @@
 package dev.tern.testkit.world;
 
+import dev.tern.core.standby.LogSpans;
+import java.util.Objects;
 import dev.tern.core.directory.Standby;
 import dev.tern.core.port.Result;
 import dev.tern.core.standby.LogPoint;
@@ -50,6 +52,11 @@ public final class SimGroupLog {
     if (plan.revision() > (leader == null ? 0 : leader.plan().revision())) {
       lead(plan, link.get());
     }
+  }
+
+  /** As a disk that outlives its region shows it. */
+  public LogSpans asStopped() {
+    return new View(Objects.requireNonNull(leader).link());
   }
 
   /** Another replica leads, which has to ask the holders where to go on. */

@@ -1,5 +1,16 @@
 package dev.tern.cli.recovery;
 
+import java.util.List;
+import java.util.ArrayList;
+import java.nio.file.Path;
+import java.io.UncheckedIOException;
+import java.io.PrintWriter;
+import java.io.IOException;
+import dev.tern.store.raft.node.StoppedLogs;
+import dev.tern.server.config.ConfigFile;
+import dev.tern.server.StoppedNodes;
+import dev.tern.recovery.RecoveryFailed;
+import dev.tern.recovery.Leftovers;
 import dev.tern.core.directory.Standby;
 import dev.tern.core.directory.Topology;
 import dev.tern.local.LocalCluster;
@@ -19,7 +30,7 @@ import picocli.CommandLine.Spec;
     description = {
       "Power a region off, and have its actors served from its standby. This cannot be undone.",
       "It runs the configuration's fence.command. In a local cluster it kills the region's nodes.",
-      "What the region had confirmed and not yet shipped is lost. It is safe to interrupt and to repeat."
+      "What the region had confirmed and not yet shipped is lost, unless --stopped names a disk that has it. It is safe to interrupt and to repeat."
     })
 public final class PromoteCommand implements Runnable {
   @ArgGroup(multiplicity = "1")
@@ -44,7 +55,30 @@ public final class PromoteCommand implements Runnable {
       description = "The same, even if other regions still hear it, as in a drill.")
   boolean evenIfAlive;
 
+  @Option(
+      names = "--stopped",
+      paramLabel = "FILE",
+      description =
+          "The configuration of a stopped node of the region whose disk is left. The standby first takes what that holds beyond it. May be repeated.")
+  List<Path> stopped = new ArrayList<>();
+
   @Spec CommandSpec command;
+
+  private void shipLeftovers() {
+    PrintWriter out = command.commandLine().getOut();
+    try (StoppedNodes nodes = new StoppedNodes()) {
+      stopped.forEach(file -> nodes.add(ConfigFile.read(file), null, out::println));
+      try (StoppedLogs logs = nodes.openLogs(region, Path.of(System.getProperty("java.io.tmpdir")))) {
+        long entries =
+            entrance.runFencing(
+                region,
+                (loop, envoy, _) -> new Leftovers(logs::of).ship(envoy, region, new GuestSites(loop, null)));
+        out.printf("The standby took %d entries from those disks.%n", entries);
+      }
+    } catch (IOException | UncheckedIOException e) {
+      throw new RecoveryFailed("Cannot read what is left of the region: " + e.getMessage(), e);
+    }
+  }
 
   private Promotion.Consent consent() {
     if (evenIfAlive) {
@@ -55,6 +89,9 @@ public final class PromoteCommand implements Runnable {
 
   @Override
   public void run() {
+    if (!stopped.isEmpty()) {
+      shipLeftovers();
+    }
     LocalPromotions local =
         entrance.dir == null ? null : LocalCluster.open(entrance.dir).promotions();
     Topology after =

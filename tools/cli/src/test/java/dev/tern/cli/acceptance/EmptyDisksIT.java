@@ -222,6 +222,7 @@ class EmptyDisksIT {
         () -> at("frankfurt-1").update("SingleLog/far/appendSurviving", "abroad"),
         Reply::served);
     cluster.run("fault cut frankfurt");
+    until("an append", () -> at("frankfurt-1").append("far", "unshipped"), Reply::served);
     cluster.powerOff("oregon-1");
     cluster.run("fault start oregon-1");
     until("the wait", () -> cluster.attempt("status").output(), it -> it.contains("tern gone"));
@@ -231,11 +232,11 @@ class EmptyDisksIT {
     assertThat(cluster.local().node("frankfurt-1").state()).isEqualTo(NodeState.STOPPED);
     assertThat(cluster.attempt("lose frankfurt --accept-data-loss").output())
         .contains("Run 'tern promote frankfurt' instead");
-    cluster.run("promote frankfurt --accept-unshipped-loss");
+    cluster.run("promote frankfurt --accept-unshipped-loss --stopped " + cluster.local().configFile("frankfurt-1"));
 
     assertThat(entries("oregon-1")).containsExactly("at home");
     assertThat(until("a read", () -> at("oregon-1").entries("far"), Reply::served).entries())
-        .contains("abroad");
+        .contains("abroad", "unshipped");
     until("a new name", () -> at("oregon-1").append("unclaimed", "x"), Reply::served);
   }
 

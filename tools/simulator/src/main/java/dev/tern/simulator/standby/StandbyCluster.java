@@ -1,5 +1,7 @@
 package dev.tern.simulator.standby;
 
+import java.util.function.IntPredicate;
+import dev.tern.recovery.Leftovers;
 import dev.tern.core.directory.Standby;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Address;
@@ -131,6 +133,16 @@ final class StandbyCluster {
         beside,
         (envoy, process) ->
             Promotion.run(envoy, region, fence, new Sites(process), Promotion.Consent.NONE));
+  }
+
+  /** Gives a site's standby what is left of these of its groups. */
+  Command shipLeftovers(SimRegion beside, SimRegion site, IntPredicate isLeft) {
+    Leftovers left =
+        new Leftovers(
+            group -> isLeft.test(group) ? List.of(site.store().logs().get(group).asStopped()) : List.of());
+    return start(
+        beside,
+        (envoy, process) -> left.ship(envoy, site.name(), new Sites(process)).thenApply(_ -> topology()));
   }
 
   Command lose(SimRegion beside, String region, RegionFence fence) {

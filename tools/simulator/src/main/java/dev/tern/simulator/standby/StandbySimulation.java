@@ -201,6 +201,9 @@ public final class StandbySimulation {
       doomed.forEach(SimRegion::destroyServers);
       cluster.links().remove(cut);
     }
+    if (destroyed && world.chance(0.3)) {
+      offerLeftovers(victim);
+    }
     doomed.forEach(this::noteWhenPromoted);
     promote(victim);
     if (doomed.size() > 1) {
@@ -212,6 +215,16 @@ public final class StandbySimulation {
     } else {
       economy.oldSitesStopped();
     }
+  }
+
+  /** Some groups' disks are left. Their entries race the promotion, which must find a whole cut. */
+  private void offerLeftovers(SimRegion victim) {
+    int left = world.random().nextInt(1, 1 << victim.store().logs().size());
+    SimRegion other = sites.any(machines().stream().filter(it -> it != victim).toList());
+    world.after(
+        world.random().nextLong(6000 * World.MS),
+        () -> sites.shipLeftovers(other, victim, group -> (left >> group & 1) != 0));
+    world.count("standby: disks were left of a destroyed region");
   }
 
   /** Most of its disks go back. Its standby must outlast its restart, and refuse its loss. */

@@ -266,6 +266,25 @@ class SitesTest {
     assertThat(tags(other)).containsExactly(1);
   }
 
+  @Test
+  void unlessItsDisksAreLeft() {
+    found(3);
+    SimRegion other = spare();
+    SimLinks.Cut cut = StandbyCluster.cutOff("home");
+    buy();
+    world.runForMs(1000);
+    links.add(cut);
+    assertThat(ask(home, note())).isInstanceOf(Answer.Confirmed.class);
+    home.destroyServers();
+    links.remove(cut);
+
+    sites.finish(sites.shipLeftovers(other, home, _ -> true));
+    promote(other, "home");
+    sites.awaitServing();
+
+    assertThat(tags(other)).containsExactly(1, 2);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void aSilentRegionKeepsItsStandbyUntilItServesAgain(boolean destroyed) {

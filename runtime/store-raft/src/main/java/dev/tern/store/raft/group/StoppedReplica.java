@@ -211,6 +211,11 @@ public final class StoppedReplica implements AutoCloseable {
     return disk.end().max(tablesAt);
   }
 
+  /** Those of its entries that it knows to be committed. */
+  public CommittedLog committedLog() {
+    return new CommittedLog(disk.log, disk.log.positionAt(disk.committedIndex()));
+  }
+
   /** Brings the machine to the {@link #end}, and returns it. */
   public ReplicatedStateMachine replay() throws IOException {
     ReplicatedStateMachine machine = tables == null ? disk.machine : tables;

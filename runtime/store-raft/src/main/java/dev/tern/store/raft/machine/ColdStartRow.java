@@ -7,10 +7,15 @@ import dev.tern.store.raft.table.Tables;
 import java.io.IOException;
 
 /** The id of a group's latest cold start. */
-final class ColdStartRow {
+public final class ColdStartRow {
   private static final byte[] KEY = PrivateRows.key('c');
 
   private ColdStartRow() {}
+
+  /** Whether an entry of a region's log records a cold start. */
+  public static boolean isSetBy(Input entry) {
+    return entry.remaining() > 0 && entry.readByte() == RegionRequests.Kind.COLD_START.ordinal();
+  }
 
   /** {@link Store#NO_COLD_START} only while a log of disk format 5 or less is replayed. */
   static long read(Tables tables) throws IOException {

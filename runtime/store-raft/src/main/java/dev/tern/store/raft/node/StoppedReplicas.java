@@ -32,10 +32,7 @@ public final class StoppedReplicas implements StoppedStore {
   public record Node(Address address, Path folder) {}
 
   private final StoreIdentity store;
-  private final Path scratch;
-  private final StorePlatform.TableStorage memory;
-  private final BackgroundJobs background;
-  private final List<StoppedReplica> open = new ArrayList<>();
+  private final ReplicaCopies copies;
 
   /** For each group, a machine for each of its histories. */
   private final List<List<TableMachine>> machines = new ArrayList<>();
@@ -70,9 +67,7 @@ public final class StoppedReplicas implements StoppedStore {
       Consumer<String> progress)
       throws IOException {
     this.store = store;
-    this.scratch = scratch;
-    this.memory = memory;
-    this.background = background;
+    copies = new ReplicaCopies(store, memory, background, scratch);
     try {
       for (int group = 0; group < store.fixed().groups(); group++) {
         machines.add(read(group, nodes, progress));
@@ -85,18 +80,12 @@ public final class StoppedReplicas implements StoppedStore {
 
   private List<TableMachine> read(int group, List<Node> nodes, Consumer<String> progress)
       throws IOException {
-    Map<StoppedReplica, Path> found = new LinkedHashMap<>();
-    for (Node node : nodes) {
-      for (Path folder : replicasIn(new StoreFolder(node.folder()).of(group))) {
-        found.put(open(group, node, folder, scratch.resolve(group + "-" + found.size())), folder);
-      }
-    }
+    Map<StoppedReplica, Path> found = copies.open(group, nodes);
     List<StoppedReplica> histories = StoppedReplica.histories(List.copyOf(found.keySet()));
     found.forEach((replica, folder) -> progress.accept(folder + describe(replica)));
     for (StoppedReplica replica : found.keySet()) {
       if (!histories.contains(replica)) {
-        open.remove(replica);
-        replica.close();
+        copies.close(replica);
       }
     }
     if (histories.isEmpty()) {
@@ -114,29 +103,6 @@ public final class StoppedReplicas implements StoppedStore {
       }
     }
     return replayed;
-  }
-
-  private static List<Path> replicasIn(Path place) throws IOException {
-    List<Path> folders = new ArrayList<>(SetAsideFiles.wholeReplicas(place));
-    if (Files.isDirectory(place)) {
-      folders.addFirst(place);
-    }
-    return folders;
-  }
-
-  private StoppedReplica open(int group, Node node, Path folder, Path copy) throws IOException {
-    if (StoreFolder.isForeign(folder, store.id())) {
-      throw new IOException(folder + " is a replica of another store");
-    }
-    RegionRules rules = new RegionRules(group, store.fixed().groups());
-    open.add(
-        new StoppedReplica(
-            folder,
-            copy,
-            node.address().withEndpoint(StoreSettings.ENDPOINT),
-            background,
-            path -> new TableMachine(path, rules, memory.storage(group))));
-    return open.getLast();
   }
 
   private static String describe(StoppedReplica replica) {
@@ -170,14 +136,6 @@ public final class StoppedReplicas implements StoppedStore {
 
   @Override
   public void close() {
-    try {
-      for (StoppedReplica replica : open) {
-        replica.close();
-      }
-      memory.close();
-      DurableFolders.delete(scratch);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    copies.close();
   }
 }

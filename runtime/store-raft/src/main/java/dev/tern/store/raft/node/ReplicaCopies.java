@@ -1,0 +1,87 @@
+package dev.tern.store.raft.node;
+
+import dev.tern.store.raft.config.StoreSettings;
+import dev.tern.store.raft.group.SetAsideFiles;
+import dev.tern.store.raft.group.StoppedReplica;
+import dev.tern.store.raft.group.log.BackgroundJobs;
+import dev.tern.store.raft.group.log.DurableFolders;
+import dev.tern.store.raft.identity.StoreIdentity;
+import dev.tern.store.raft.machine.RegionRules;
+import dev.tern.store.raft.machine.TableMachine;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Opens stopped nodes' replicas in copies, which lie in a scratch folder until it is closed. */
+final class ReplicaCopies implements AutoCloseable {
+  private final StoreIdentity store;
+  private final Path scratch;
+  private final StorePlatform.TableStorage memory;
+  private final BackgroundJobs background;
+  private final List<StoppedReplica> open = new ArrayList<>();
+
+  ReplicaCopies(
+      StoreIdentity store, StorePlatform.TableStorage memory, BackgroundJobs background, Path scratch) {
+    this.store = store;
+    this.scratch = scratch;
+    this.memory = memory;
+    this.background = background;
+  }
+
+  /** Every replica of the group that the nodes hold or have kept aside, with its own folder. */
+  Map<StoppedReplica, Path> open(int group, List<StoppedReplicas.Node> nodes) throws IOException {
+    Map<StoppedReplica, Path> found = new LinkedHashMap<>();
+    for (StoppedReplicas.Node node : nodes) {
+      for (Path folder : replicasIn(new StoreFolder(node.folder()).of(group))) {
+        found.put(open(group, node, folder, scratch.resolve(group + "-" + found.size())), folder);
+      }
+    }
+    return found;
+  }
+
+  void close(StoppedReplica replica) throws IOException {
+    open.remove(replica);
+    replica.close();
+  }
+
+  private static List<Path> replicasIn(Path place) throws IOException {
+    List<Path> folders = new ArrayList<>(SetAsideFiles.wholeReplicas(place));
+    if (Files.isDirectory(place)) {
+      folders.addFirst(place);
+    }
+    return folders;
+  }
+
+  private StoppedReplica open(int group, StoppedReplicas.Node node, Path folder, Path copy) throws IOException {
+    if (StoreFolder.isForeign(folder, store.id())) {
+      throw new IOException(folder + " is a replica of another store");
+    }
+    RegionRules rules = new RegionRules(group, store.fixed().groups());
+    open.add(
+        new StoppedReplica(
+            folder,
+            copy,
+            node.address().withEndpoint(StoreSettings.ENDPOINT),
+            background,
+            path -> new TableMachine(path, rules, memory.storage(group))));
+    return open.getLast();
+  }
+
+  @Override
+  public void close() {
+    try {
+      for (StoppedReplica replica : open) {
+        replica.close();
+      }
+      memory.close();
+      DurableFolders.delete(scratch);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
