@@ -86,6 +86,9 @@ record HostLoop(
           if (loop.id() == 0) {
             host.keepMarksOn(backing.marks(loop));
           }
+          if (config.store().directory().stream().anyMatch(it -> !it.region().equals(config.region()))) {
+            membership.storeTrust().expectOtherRegions(stores.directory());
+          }
           membership.start(host, build);
           second.stopOnceFound(loop, membership.storeTrust());
         };

@@ -1,5 +1,6 @@
 package dev.tern.core.cluster;
 
+import dev.tern.core.directory.Directory;
 import dev.tern.core.cluster.ClusterMessage.Trust;
 import dev.tern.core.cluster.ClusterMessage.WentBack;
 import dev.tern.core.port.Address;
@@ -40,6 +41,7 @@ public final class RollbackState {
   private final Runnable stop;
   private final DatabaseWitnesses database = new DatabaseWitnesses();
   private final HostVouching hosts;
+  private final LoneRegionCheck lone;
 
   /** The shards of Tern's own store that have been fenced, and are not trusted yet. */
   private final BitSet untrusted = new BitSet();
@@ -77,6 +79,7 @@ public final class RollbackState {
     this.chart = chart;
     this.ofDatabase = ofDatabase;
     this.stop = stop;
+    this.lone = new LoneRegionCheck(loop, chart);
     this.hosts =
         new HostVouching(
             loop,
@@ -85,6 +88,16 @@ public final class RollbackState {
             isolated,
             forgotten,
             () -> loop.execute(changed));
+  }
+
+  /** Says that the configuration lists another region. Call it as the host starts. */
+  public void expectOtherRegions(Directory directory) {
+    lone.begin(directory);
+  }
+
+  /** Whether regions may have joined of which the store knows nothing, so that none can be asked. */
+  public boolean mayLackRegions() {
+    return lone.inDoubt();
   }
 
   /** Notes under which cold start a shard was fenced. Returns whether its group had another. */

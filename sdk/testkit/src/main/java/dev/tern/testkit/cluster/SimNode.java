@@ -231,6 +231,14 @@ public final class SimNode {
     return process.alive() && loops.getFirst().membership().storeTrust().stopped();
   }
 
+  /** As if its configuration listed another region. Call it as soon as it has started. */
+  public void expectOtherRegions() {
+    for (Run run : loops) {
+      Directory directory = cluster.directory.connect(process, region.store());
+      run.loop().execute(() -> run.membership().storeTrust().expectOtherRegions(directory));
+    }
+  }
+
   /** Makes a call as the node does for an operator. If the node is down or dies, nobody answers. */
   public void call(Request request, Consumer<Answer> listener) {
     if (process.alive()) {

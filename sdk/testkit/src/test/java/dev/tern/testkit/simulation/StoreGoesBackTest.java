@@ -1,5 +1,7 @@
 package dev.tern.testkit.simulation;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.spi.Answer;
@@ -153,6 +155,30 @@ final class StoreGoesBackTest {
 
     assertThat(it.append(home)).isInstanceOf(Answer.Refused.class);
     assertThat(home.nodes()).allMatch(SimNode::stoppedForItsStore);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aFounderThatListsAnotherRegionConfirmsOnlyIfItsStoreIsNotFromBeforeThatJoined(boolean joins) {
+    PurseRegions it = new PurseRegions(1, 1, false);
+    SimRegion founder = it.region(0);
+    SimNode node = founder.nodes().getFirst();
+    SimStore.Copy alone = founder.store().copy();
+    if (joins) {
+      SimRegion second = it.add(1);
+      assertThat(it.cluster.awaitReady(20_000)).isTrue();
+      it.world.runForMs(5000);
+      assertThat(it.moveTo(second)).isInstanceOf(Answer.Confirmed.class);
+      it.cutOff(founder);
+    }
+    node.losePower();
+    node.forgetMarks();
+    founder.store().putBack(alone);
+    node.start();
+    node.expectOtherRegions();
+    it.world.runForMs(10_000);
+
+    assertThat(it.append(founder)).isInstanceOf(joins ? Answer.Refused.class : Answer.Confirmed.class);
   }
 
   /** Rule 3 of the fault model (K7): no trace is left, so this is a power cut like any other. */
