@@ -1,5 +1,7 @@
 # Checking the directory after a cold start
 
+`tern vouch`, of which this page tells, [has since been removed](remedies.md).
+
 ## The problem
 
 An actor that exists never claims its name again. So a directory whose log has lost its end grants that name a second time, and both actors confirm

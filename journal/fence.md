@@ -1,5 +1,7 @@
 # Fencing a region before it is replaced
 
+`tern vouch`, of which this page tells, [has since been removed](remedies.md).
+
 ## The problem
 
 A region confirms by its own store, so no word of its loss can stop one that is cut off. On three real regions, `tern lose` and `tern restore`

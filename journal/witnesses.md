@@ -1,5 +1,7 @@
 # Witnesses of a store
 
+`tern vouch`, of which this page tells, [has since been removed](remedies.md).
+
 ## The problem
 
 From inside, a store that was put back to an earlier time looks like one that never went further. So it is with a snapshot of all a region's
