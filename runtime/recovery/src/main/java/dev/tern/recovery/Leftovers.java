@@ -23,7 +23,8 @@ public record Leftovers(IntFunction<List<? extends LogSpans>> logs) {
             topology -> {
               Topology.Region region = LostRegions.member(topology, name);
               if (!Promotion.isReady(region.standby())) {
-                throw new RecoveryFailed(name + " has no standby that could take what its disks hold.");
+                throw new RecoveryFailed(
+                    name + " has no standby that could take what its disks hold.");
               }
               return ShardSweep.together(
                   IntStream.range(0, region.standby().groups()).boxed().toList(),
@@ -39,7 +40,8 @@ public record Leftovers(IntFunction<List<? extends LogSpans>> logs) {
         "give the standby what the disks hold",
         () -> {
           CompletableFuture<Result<Long>> ended = new CompletableFuture<>();
-          new LeftoverShipping(region.standby(), link, group, logs.apply(group), ended::complete).run();
+          new LeftoverShipping(region.standby(), link, group, logs.apply(group), ended::complete)
+              .run();
           return ended.thenApply(Leftovers::taken);
         });
   }

@@ -1,7 +1,7 @@
 package dev.tern.recovery;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tern.api.spi.Request;
 import dev.tern.testkit.probe.SingleProbeRef;

@@ -86,7 +86,8 @@ record HostLoop(
           if (loop.id() == 0) {
             host.keepMarksOn(backing.marks(loop));
           }
-          if (config.store().directory().stream().anyMatch(it -> !it.region().equals(config.region()))) {
+          if (config.store().directory().stream()
+              .anyMatch(it -> !it.region().equals(config.region()))) {
             membership.storeTrust().expectOtherRegions(stores.directory());
           }
           membership.start(host, build);

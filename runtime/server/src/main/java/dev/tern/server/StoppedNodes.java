@@ -1,6 +1,5 @@
 package dev.tern.server;
 
-import dev.tern.store.raft.node.StoppedLogs;
 import dev.tern.core.port.Address;
 import dev.tern.core.store.StoppedStore;
 import dev.tern.server.config.BadConfig;
@@ -9,6 +8,7 @@ import dev.tern.store.postgres.PostgresDatabase;
 import dev.tern.store.postgres.StoppedDatabase;
 import dev.tern.store.raft.config.StoreSettings;
 import dev.tern.store.raft.identity.StoreIdentity;
+import dev.tern.store.raft.node.StoppedLogs;
 import dev.tern.store.raft.node.StoppedReplicas;
 import dev.tern.store.raft.wire.GuestId;
 import java.io.IOException;
@@ -89,7 +89,8 @@ public final class StoppedNodes implements AutoCloseable {
   }
 
   private static StoreSettings settingsOf(NodeConfig node) {
-    return node.store().settingsOf(new StoreSettings.Node(node.name(), node.zone(), node.address()));
+    return node.store()
+        .settingsOf(new StoreSettings.Node(node.name(), node.zone(), node.address()));
   }
 
   private static Path scratchIn(Path room) throws IOException {

@@ -1,8 +1,8 @@
 package dev.tern.core.cluster;
 
-import dev.tern.core.directory.Directory;
 import dev.tern.core.cluster.ClusterMessage.Trust;
 import dev.tern.core.cluster.ClusterMessage.WentBack;
+import dev.tern.core.directory.Directory;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Network;
@@ -95,7 +95,9 @@ public final class RollbackState {
     lone.begin(directory);
   }
 
-  /** Whether regions may have joined of which the store knows nothing, so that none can be asked. */
+  /**
+   * Whether regions may have joined of which the store knows nothing, so that none can be asked.
+   */
   public boolean mayLackRegions() {
     return lone.inDoubt();
   }

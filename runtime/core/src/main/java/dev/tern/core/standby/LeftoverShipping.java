@@ -23,7 +23,11 @@ public final class LeftoverShipping {
 
   /** {@code done} is told once how many positions the standby took, or why this attempt failed. */
   public LeftoverShipping(
-      Standby plan, StandbyLink link, int group, List<? extends LogSpans> disks, Consumer<Result<Long>> done) {
+      Standby plan,
+      StandbyLink link,
+      int group,
+      List<? extends LogSpans> disks,
+      Consumer<Result<Long>> done) {
     this.plan = plan;
     this.link = link;
     this.group = group;
@@ -69,7 +73,8 @@ public final class LeftoverShipping {
         request,
         result -> {
           switch (result) {
-            case Result.Ok<StandbyReply>(StandbyReply reply) -> then.accept(reply.header().through());
+            case Result.Ok<StandbyReply>(StandbyReply reply) ->
+                then.accept(reply.header().through());
             case Result.Failed<StandbyReply>(String reason, boolean forGood) ->
                 done.accept(new Result.Failed<>(reason, forGood));
           }

@@ -227,7 +227,10 @@ public final class CommitMarkGossip implements MarkExchange {
   }
 
   boolean hasWitnesses() {
-    return others().length > 0 || !neighbours.isEmpty() || ofDatabase.getAsBoolean() || cluster.storeTrust().mayLackRegions();
+    return others().length > 0
+        || !neighbours.isEmpty()
+        || ofDatabase.getAsBoolean()
+        || cluster.storeTrust().mayLackRegions();
   }
 
   /** Has the next round attend to a shard. */

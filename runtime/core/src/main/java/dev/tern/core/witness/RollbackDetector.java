@@ -440,7 +440,9 @@ final class RollbackDetector implements ShardWitnesses {
   /** The last of a quorum is given time too: if the store is old, it may be the one that knows. */
   private void weighAnswers() {
     quorumAtMs = remote.quorumAnswered() ? Math.min(quorumAtMs, nowMs()) : Long.MAX_VALUE;
-    answeredEnough = !cluster.storeTrust().mayLackRegions() && (remote.allAnswered() || quorumAtMs <= nowMs() - PATIENCE_MS);
+    answeredEnough =
+        !cluster.storeTrust().mayLackRegions()
+            && (remote.allAnswered() || quorumAtMs <= nowMs() - PATIENCE_MS);
     if (answeredEnough && local.ofDatabase() && exchange.others().length > 0) {
       cluster.storeTrust().vouchFor(shard.number());
     }

@@ -1,11 +1,10 @@
 package dev.tern.testkit.world;
 
-import dev.tern.core.standby.LogSpans;
-import java.util.Objects;
 import dev.tern.core.directory.Standby;
 import dev.tern.core.port.Result;
 import dev.tern.core.standby.LogPoint;
 import dev.tern.core.standby.LogSpan;
+import dev.tern.core.standby.LogSpans;
 import dev.tern.core.standby.ShippedEntry;
 import dev.tern.core.standby.ShippedLog;
 import dev.tern.core.standby.Shipper;
@@ -13,6 +12,7 @@ import dev.tern.core.standby.StandbyLink;
 import dev.tern.core.store.LogVector;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,5 @@
 package dev.tern.testkit.simulation;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.spi.Answer;
@@ -23,6 +21,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The west's store is put back to a copy that holds only the first update of a purse. */
 final class StoreGoesBackTest {
@@ -159,7 +159,8 @@ final class StoreGoesBackTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void aFounderThatListsAnotherRegionConfirmsOnlyIfItsStoreIsNotFromBeforeThatJoined(boolean joins) {
+  void aFounderThatListsAnotherRegionConfirmsOnlyIfItsStoreIsNotFromBeforeThatJoined(
+      boolean joins) {
     PurseRegions it = new PurseRegions(1, 1, false);
     SimRegion founder = it.region(0);
     SimNode node = founder.nodes().getFirst();
@@ -178,7 +179,8 @@ final class StoreGoesBackTest {
     node.expectOtherRegions();
     it.world.runForMs(10_000);
 
-    assertThat(it.append(founder)).isInstanceOf(joins ? Answer.Refused.class : Answer.Confirmed.class);
+    assertThat(it.append(founder))
+        .isInstanceOf(joins ? Answer.Refused.class : Answer.Confirmed.class);
   }
 
   /** Rule 3 of the fault model (K7): no trace is left, so this is a power cut like any other. */

@@ -1,21 +1,21 @@
 package dev.tern.cli.recovery;
 
-import java.util.List;
-import java.util.ArrayList;
-import java.nio.file.Path;
-import java.io.UncheckedIOException;
-import java.io.PrintWriter;
-import java.io.IOException;
-import dev.tern.store.raft.node.StoppedLogs;
-import dev.tern.server.config.ConfigFile;
-import dev.tern.server.StoppedNodes;
-import dev.tern.recovery.RecoveryFailed;
-import dev.tern.recovery.Leftovers;
 import dev.tern.core.directory.Standby;
 import dev.tern.core.directory.Topology;
 import dev.tern.local.LocalCluster;
 import dev.tern.local.LocalPromotions;
+import dev.tern.recovery.Leftovers;
 import dev.tern.recovery.Promotion;
+import dev.tern.recovery.RecoveryFailed;
+import dev.tern.server.StoppedNodes;
+import dev.tern.server.config.ConfigFile;
+import dev.tern.store.raft.node.StoppedLogs;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -68,11 +68,13 @@ public final class PromoteCommand implements Runnable {
     PrintWriter out = command.commandLine().getOut();
     try (StoppedNodes nodes = new StoppedNodes()) {
       stopped.forEach(file -> nodes.add(ConfigFile.read(file), null, out::println));
-      try (StoppedLogs logs = nodes.openLogs(region, Path.of(System.getProperty("java.io.tmpdir")))) {
+      try (StoppedLogs logs =
+          nodes.openLogs(region, Path.of(System.getProperty("java.io.tmpdir")))) {
         long entries =
             entrance.runFencing(
                 region,
-                (loop, envoy, _) -> new Leftovers(logs::of).ship(envoy, region, new GuestSites(loop, null)));
+                (loop, envoy, _) ->
+                    new Leftovers(logs::of).ship(envoy, region, new GuestSites(loop, null)));
         out.printf("The standby took %d entries from those disks.%n", entries);
       }
     } catch (IOException | UncheckedIOException e) {

@@ -232,7 +232,9 @@ class EmptyDisksIT {
     assertThat(cluster.local().node("frankfurt-1").state()).isEqualTo(NodeState.STOPPED);
     assertThat(cluster.attempt("lose frankfurt --accept-data-loss").output())
         .contains("Run 'tern promote frankfurt' instead");
-    cluster.run("promote frankfurt --accept-unshipped-loss --stopped " + cluster.local().configFile("frankfurt-1"));
+    cluster.run(
+        "promote frankfurt --accept-unshipped-loss --stopped "
+            + cluster.local().configFile("frankfurt-1"));
 
     assertThat(entries("oregon-1")).containsExactly("at home");
     assertThat(until("a read", () -> at("oregon-1").entries("far"), Reply::served).entries())

@@ -1,12 +1,11 @@
 package dev.tern.simulator.standby;
 
-import java.util.function.IntPredicate;
-import dev.tern.recovery.Leftovers;
 import dev.tern.core.directory.Standby;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Address;
 import dev.tern.core.schema.Catalog;
 import dev.tern.core.standby.StandbyLink;
+import dev.tern.recovery.Leftovers;
 import dev.tern.recovery.LostRegions;
 import dev.tern.recovery.Promotion;
 import dev.tern.recovery.RecoveryClient;
@@ -28,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** A simulated cluster whose regions can have standbys, with its operator's commands. */
@@ -139,10 +139,14 @@ final class StandbyCluster {
   Command shipLeftovers(SimRegion beside, SimRegion site, IntPredicate isLeft) {
     Leftovers left =
         new Leftovers(
-            group -> isLeft.test(group) ? List.of(site.store().logs().get(group).asStopped()) : List.of());
+            group ->
+                isLeft.test(group)
+                    ? List.of(site.store().logs().get(group).asStopped())
+                    : List.of());
     return start(
         beside,
-        (envoy, process) -> left.ship(envoy, site.name(), new Sites(process)).thenApply(_ -> topology()));
+        (envoy, process) ->
+            left.ship(envoy, site.name(), new Sites(process)).thenApply(_ -> topology()));
   }
 
   Command lose(SimRegion beside, String region, RegionFence fence) {

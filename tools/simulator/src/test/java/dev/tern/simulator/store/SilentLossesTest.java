@@ -268,7 +268,8 @@ final class SilentLossesTest {
   @Test
   void machinesThatRanOnWaitThoughNoConfigurationNamesTheNewcomer() {
     playWithNoReboot(
-        (cluster, _) -> rollBackToBeforeAReplacement(cluster, SilentLossesTest::startWithNoneListed));
+        (cluster, _) ->
+            rollBackToBeforeAReplacement(cluster, SilentLossesTest::startWithNoneListed));
   }
 
   private static void playWithNoReboot(BiConsumer<StoreCluster, StoreEpisodes> script) {
@@ -344,7 +345,8 @@ final class SilentLossesTest {
   void aMemberThatWasDeclaredGoneLeadsNoSecondGroup() {
     play(
         (cluster, episodes) -> {
-          StoreMachine given = splitAroundAnOldDisk(cluster, _ -> new SimDisk(), ScriptedStore::startWithAllListed);
+          StoreMachine given =
+              splitAroundAnOldDisk(cluster, _ -> new SimDisk(), ScriptedStore::startWithAllListed);
           assertThat(declareGoneAndCountLeaders(cluster, episodes, given)).isLessThan(2);
         });
   }
@@ -355,7 +357,8 @@ final class SilentLossesTest {
     List<Long> leaders = new ArrayList<>();
     failuresOf(
         (cluster, episodes) -> {
-          StoreMachine given = splitAroundAnOldDisk(cluster, SimDisk::copy, (_, it) -> startWithNoneListed(it));
+          StoreMachine given =
+              splitAroundAnOldDisk(cluster, SimDisk::copy, (_, it) -> startWithNoneListed(it));
           given.crash(true, 1_000);
           leaders.add(declareGoneAndCountLeaders(cluster, episodes, given));
         });
@@ -365,7 +368,9 @@ final class SilentLossesTest {
 
   /** Returns the member that is beyond the cut, together with one that the old disks lack. */
   private static StoreMachine splitAroundAnOldDisk(
-      StoreCluster cluster, UnaryOperator<SimDisk> putBack, BiConsumer<StoreCluster, StoreMachine> start) {
+      StoreCluster cluster,
+      UnaryOperator<SimDisk> putBack,
+      BiConsumer<StoreCluster, StoreMachine> start) {
     List<StoreMachine> three = leaderFirst(cluster);
     StoreMachine given = three.get(0);
     StoreMachine emptied = three.get(1);

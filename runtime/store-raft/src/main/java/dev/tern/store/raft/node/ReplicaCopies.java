@@ -26,7 +26,10 @@ final class ReplicaCopies implements AutoCloseable {
   private final List<StoppedReplica> open = new ArrayList<>();
 
   ReplicaCopies(
-      StoreIdentity store, StorePlatform.TableStorage memory, BackgroundJobs background, Path scratch) {
+      StoreIdentity store,
+      StorePlatform.TableStorage memory,
+      BackgroundJobs background,
+      Path scratch) {
     this.store = store;
     this.scratch = scratch;
     this.memory = memory;
@@ -57,7 +60,8 @@ final class ReplicaCopies implements AutoCloseable {
     return folders;
   }
 
-  private StoppedReplica open(int group, StoppedReplicas.Node node, Path folder, Path copy) throws IOException {
+  private StoppedReplica open(int group, StoppedReplicas.Node node, Path folder, Path copy)
+      throws IOException {
     if (StoreFolder.isForeign(folder, store.id())) {
       throw new IOException(folder + " is a replica of another store");
     }

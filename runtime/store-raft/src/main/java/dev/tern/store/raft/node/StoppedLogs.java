@@ -18,11 +18,15 @@ public final class StoppedLogs implements AutoCloseable {
   public StoppedLogs(
       StoreIdentity store, StoreSettings settings, List<StoppedReplicas.Node> nodes, Path scratch)
       throws IOException {
-    copies = new ReplicaCopies(store, new MemoryBudget(settings, scratch), BackgroundJobs.threads(), scratch);
+    copies =
+        new ReplicaCopies(
+            store, new MemoryBudget(settings, scratch), BackgroundJobs.threads(), scratch);
     try {
       for (int group = 0; group < store.fixed().groups(); group++) {
         groups.add(
-            copies.open(group, nodes).keySet().stream().map(it -> new StoppedLog(it.committedLog())).toList());
+            copies.open(group, nodes).keySet().stream()
+                .map(it -> new StoppedLog(it.committedLog()))
+                .toList());
       }
     } catch (IOException | RuntimeException e) {
       close();
