@@ -57,7 +57,7 @@ In the simulator that memory at first hid every other sign of an old disk from t
 
 `tern init` of a region waits until the cluster's only region names one of its nodes in `store.directory`. A directory that has never been seen to spread waits for those nodes after a restart.
 The shards of such a region then wait for the directory, since their store names no witness, and would confirm updates of actors that have moved away.
-The file `directory.spread` ends that for good, or a cluster whose second region has left would wait for it after every power cut.
+The file `directory.spread` ends that for good, or a cluster whose second region has left would wait for it after every power cut. So a region that is left alone, and joined again later, has no such guard.
 
 ## What is left
 
