@@ -207,6 +207,11 @@ public final class TernNode implements AutoCloseable {
     identity.nameSeeds(seeds);
   }
 
+  /** The same of {@code store.directory}, so that a second region can join with no restart. */
+  public void nameStoreDirectory(List<Address> nodes) {
+    identity.nameDirectory(nodes);
+  }
+
   /** Waits for an answer, which a node that has stopped by itself would never give. */
   private <T> T ask(CompletableFuture<T> question) {
     CompletableFuture.anyOf(question, refusal).join();
@@ -262,7 +267,7 @@ public final class TernNode implements AutoCloseable {
   /** Takes the settings that may change while the node runs. */
   void reconfigure(NodeConfig latest) {
     nameStoreSeeds(latest.store().seeds());
-    identity.nameDirectory(latest.store().directory());
+    nameStoreDirectory(latest.store().directory());
     standby.guests().reconfigure(latest);
   }
 

@@ -37,6 +37,9 @@ class ForeignDiskIT {
   @Test
   void aDiskFromBeforeALeaveAndARejoinStopsItsNodeAndIsKept() throws Exception {
     found(List.of("west-1"));
+    List<String> both =
+        List.of("west/127.0.0.1:" + port("west-1"), "east/127.0.0.1:" + port("east-1"));
+    nodes.get("west-1").reconfigure(configOf("west-1", Map.of("store.directory", both)));
     found(EAST);
     for (int entry = 0; entry < 150; entry++) {
       append("east-1", "old", "e" + entry);
@@ -109,8 +112,13 @@ class ForeignDiskIT {
     }
   }
 
-  /** The west is founded by one node, which keeps the directory, and the east by three. */
   private TernNode start(String name, Map<String, Object> overrides) {
+    nodes.put(name, TernNode.start(configOf(name, overrides)));
+    return nodes.get(name);
+  }
+
+  /** The west is founded by one node, which keeps the directory, and the east by three. */
+  private NodeConfig configOf(String name, Map<String, Object> overrides) {
     String region = name.substring(0, name.indexOf('-'));
     Map<String, Object> settings = new HashMap<>(Map.of("name", name, "region", region));
     settings.put("data_dir", folder.resolve(name).toString());
@@ -125,8 +133,7 @@ class ForeignDiskIT {
                 .toList());
     settings.put("store.directory", List.of("west/127.0.0.1:" + port("west-1")));
     settings.putAll(overrides);
-    nodes.put(name, TernNode.start(NodeConfig.of(settings)));
-    return nodes.get(name);
+    return NodeConfig.of(settings);
   }
 
   private int port(String name) {

@@ -110,7 +110,12 @@ class DirectoryIT {
     List<Node> home = rig.nodes("home", 3);
     List<Node> east = rig.nodes("east", 2);
     List<Node> west = rig.nodes("west", 1);
-    Stream.of(home, east, west).forEach(region -> start(region, home));
+    start(home, home);
+    rig.awaitReady();
+    List<Address> listed =
+        Rig.addresses(Stream.of(home, east, west).flatMap(List::stream).toList());
+    home.forEach(it -> rig.store(it).identity().nameDirectory(listed));
+    Stream.of(east, west).forEach(region -> start(region, home));
     Rig.Caller caller = rig.caller(west, 1);
     claim(caller, ANA, 1);
 

@@ -46,6 +46,7 @@ class StoreOnlyHolderIT {
     east.awaitReady(Patience.LIMIT);
     TernNode store = start(config("west-1", "west-2", "store"), new Catalog(List.of()));
     TernNode host = start(config("west-2", "west-2", "host"), ACTORS);
+    east.nameStoreDirectory(List.of(east.config().address(), store.config().address()));
     store.init(Patience.LIMIT);
     host.awaitReady(Patience.LIMIT);
 
