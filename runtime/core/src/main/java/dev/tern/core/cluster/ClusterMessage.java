@@ -26,7 +26,8 @@ sealed interface ClusterMessage extends Message {
    * @param deaf whether the host has long heard from nobody
    * @param mayRelay whether this run of the host has known its region to have deputies
    * @param pressed see {@link PressureGauge}
-   * @param unadmitted whether its build is refused, or has long waited to be recorded
+   * @param unadmitted whether its build is refused or has long waited to be recorded, or its store
+   *     has gone back
    * @param loads about once a second, else empty
    * @param wanted other regions of which the host's own pings bring no word
    */
@@ -347,8 +348,8 @@ sealed interface ClusterMessage extends Message {
    * @param question of the sender's {@link RestartCheck}, which every host answers, or 0
    * @param answers the receiver's question, or 0
    * @param vouched see {@link HostVouching}
-   * @param coldStarts see {@link ColdStartVouching}
-   * @param evidence that the store has gone back, or empty
+   * @param founded see {@link RollbackState#vouchedForFounding}
+   * @param evidence that the store has gone back, if there is any
    */
   record Trust(
       Address from,
@@ -358,8 +359,8 @@ sealed interface ClusterMessage extends Message {
       long question,
       long answers,
       BitSet vouched,
-      List<Long> coldStarts,
-      String evidence)
+      boolean founded,
+      RollbackEvidence evidence)
       implements ClusterMessage {
     static Trust read(Input in) {
       Trust trust =
@@ -371,8 +372,8 @@ sealed interface ClusterMessage extends Message {
               in.readLong(),
               in.readLong(),
               BitSet.valueOf(in.readBytes()),
-              in.readList(Input::readLong),
-              in.readString());
+              in.readBoolean(),
+              RollbackEvidence.read(in));
       if (trust.vouched.length() > Limits.SHARDS) {
         throw new Malformed("there is no shard " + (trust.vouched.length() - 1));
       }
@@ -384,28 +385,19 @@ sealed interface ClusterMessage extends Message {
       from.write(out.writeByte(6));
       out.writeLong(run).writeVarLong(region).writeVarLong(assignment);
       out.writeLong(question).writeLong(answers);
-      out.writeBytes(vouched.toByteArray()).writeList(coldStarts, (id, to) -> to.writeLong(id));
-      out.writeString(evidence);
+      out.writeBytes(vouched.toByteArray()).writeBoolean(founded);
+      evidence.write(out);
     }
   }
 
   /**
-   * From a node that has no host, to the hosts of its region: see {@link RollbackState#wentBack}.
+   * From a node that has no host, to the hosts of its region: see {@link RollbackState#ranApart}.
    */
   record WentBack(Address from, String evidence) implements ClusterMessage {
     @Override
     public void write(Output out) {
       from.write(out.writeByte(7));
       out.writeString(evidence);
-    }
-  }
-
-  /** An operator's word, from the host that was given it: see {@link RollbackState#vouch}. */
-  record Vouch(Address from, long runs) implements ClusterMessage {
-    @Override
-    public void write(Output out) {
-      from.write(out.writeByte(8));
-      out.writeLong(runs);
     }
   }
 
@@ -424,7 +416,6 @@ sealed interface ClusterMessage extends Message {
       case 5 -> Relay.read(in);
       case 6 -> Trust.read(in);
       case 7 -> new WentBack(Address.read(in), in.readString());
-      case 8 -> new Vouch(Address.read(in), in.readLong());
       default -> throw new Malformed("unknown kind of cluster message");
     };
   }

@@ -9,7 +9,6 @@ import dev.tern.core.cluster.ClusterMessage.Relay;
 import dev.tern.core.cluster.ClusterMessage.Released;
 import dev.tern.core.cluster.ClusterMessage.Report;
 import dev.tern.core.cluster.ClusterMessage.Trust;
-import dev.tern.core.cluster.ClusterMessage.Vouch;
 import dev.tern.core.cluster.ClusterMessage.WentBack;
 import dev.tern.core.directory.Directory;
 import dev.tern.core.directory.Topology;
@@ -23,7 +22,6 @@ import dev.tern.core.store.Store;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One host's part in its region. Every method must be called on the host's loop. */
@@ -201,10 +199,12 @@ public final class Membership extends ViewRoutes implements Cluster {
   public List<MembershipStatus.Host> hosts() {
     Assignment assignment = chart.assignment();
     int[] shards = new int[assignment.members().size()];
-    IntStream.range(0, Limits.SHARDS)
-        .map(assignment.owners()::get)
-        .filter(owner -> owner != ShardMap.NONE)
-        .forEach(owner -> shards[owner]++);
+    for (int shard = 0; shard < Limits.SHARDS; shard++) {
+      int owner = assignment.owners().get(shard);
+      if (owner != ShardMap.NONE) {
+        shards[owner]++;
+      }
+    }
     List<MembershipStatus.Host> hosts = new ArrayList<>();
     for (Member member : assignment.members()) {
       hosts.add(
@@ -344,15 +344,10 @@ public final class Membership extends ViewRoutes implements Cluster {
     return parts.directoryCheck();
   }
 
-  /** Takes an operator's word that neither this region's store nor the directory has gone back. */
-  public void vouch() {
-    storeTrust.vouch();
-    directoryCheck().vouch();
-  }
-
   private void releaseAll() {
     if (running != null) {
       running.holdings().close();
+      running.attendance().withdraw();
     }
   }
 
@@ -429,14 +424,9 @@ public final class Membership extends ViewRoutes implements Cluster {
           storeTrust.heard(trust);
         }
       }
-      case Vouch word -> {
-        if (isNeighbour(word.from())) {
-          storeTrust.heard(word);
-        }
-      }
       case WentBack word -> {
         if (isNeighbour(word.from())) {
-          storeTrust.wentBack(word.evidence());
+          storeTrust.ranApart(word.evidence());
         }
       }
     }

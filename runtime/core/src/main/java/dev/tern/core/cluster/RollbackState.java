@@ -1,21 +1,23 @@
 package dev.tern.core.cluster;
 
 import dev.tern.core.cluster.ClusterMessage.Trust;
-import dev.tern.core.cluster.ClusterMessage.Vouch;
 import dev.tern.core.cluster.ClusterMessage.WentBack;
+import dev.tern.core.directory.Directory;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Network;
-import dev.tern.core.store.Store;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * What a region's hosts know of whether its store has gone back in time, and tell each other: any
- * evidence that it has, and who has vouched that it has not. For Tern's own store that is {@link
- * ColdStartVouching}, and for a database {@link HostVouching}.
+ * evidence that it has, and which host has vouched that it has not. For Tern's own store only one
+ * that saw it blank can, and for a database see {@link HostVouching}. No operator can.
  */
 public final class RollbackState {
   private static final Logger LOG = LoggerFactory.getLogger(RollbackState.class);
@@ -28,7 +30,7 @@ public final class RollbackState {
   private static final int FOUNDER_ASKS_MS = 1000;
 
   public static final String UNVOUCHED =
-      "Most of this region's store has restarted, and too few other regions have yet said that it is not an old copy, so it confirms nothing. Mend the links to them or, if you know that no disk or database was put back and that the region has not been promoted, run 'tern vouch'.";
+      "Most of this region's store has restarted, and too few other regions have yet said that it is not an old copy, so it confirms nothing. Start them, or mend the links. If one is gone for good, run 'tern promote' for it or, if it has no standby, 'tern lose'.";
 
   private final Loop loop;
   private final Network network;
@@ -36,11 +38,16 @@ public final class RollbackState {
   private final long run;
   private final ClusterView chart;
   private final BooleanSupplier ofDatabase;
-  private final Runnable changed;
   private final Runnable stop;
   private final DatabaseWitnesses database = new DatabaseWitnesses();
-  private final ColdStartVouching coldStarts;
   private final HostVouching hosts;
+  private final LoneRegionCheck lone;
+
+  /** The shards of Tern's own store that have been fenced, and are not trusted yet. */
+  private final BitSet untrusted = new BitSet();
+
+  /** For each group of the store, the last cold start under which this host has fenced a shard. */
+  private final Map<Integer, Long> coldStarts = new TreeMap<>();
 
   private List<LocalWitness> witnesses = List.of();
   private List<LocalWitness> otherWitnesses = List.of();
@@ -49,7 +56,8 @@ public final class RollbackState {
   private long firstWaitAtMs = Long.MAX_VALUE;
 
   private long contentAtMs;
-  private volatile String evidence = "";
+  private volatile RollbackEvidence evidence = RollbackEvidence.NONE;
+  private boolean founded;
   private boolean ticking;
   private int asked;
   private volatile String problem = "";
@@ -70,9 +78,8 @@ public final class RollbackState {
     this.run = self.run();
     this.chart = chart;
     this.ofDatabase = ofDatabase;
-    this.changed = changed;
     this.stop = stop;
-    this.coldStarts = new ColdStartVouching(loop);
+    this.lone = new LoneRegionCheck(loop, chart);
     this.hosts =
         new HostVouching(
             loop,
@@ -83,12 +90,29 @@ public final class RollbackState {
             () -> loop.execute(changed));
   }
 
+  /** Says that the configuration lists another region. Call it as the host starts. */
+  public void expectOtherRegions(Directory directory) {
+    lone.begin(directory);
+  }
+
+  /**
+   * Whether regions may have joined of which the store knows nothing, so that none can be asked.
+   */
+  public boolean mayLackRegions() {
+    return lone.inDoubt();
+  }
+
+  /** Notes under which cold start a shard was fenced. Returns whether its group had another. */
+  public boolean fencedUnder(int group, long coldStart) {
+    return coldStarts.put(group, coldStart) instanceof Long before && before != coldStart;
+  }
+
   /** Says that a shard has been fenced, and may not confirm until it has a word. */
-  public void awaitsWord(int shard, long coldStart) {
+  public void awaitsWord(int shard) {
     if (ofDatabase.getAsBoolean()) {
       hosts.opens(shard);
     } else {
-      coldStarts.await(shard, coldStart);
+      untrusted.set(shard);
     }
     if (firstWaitAtMs == Long.MAX_VALUE) {
       firstWaitAtMs = contentAtMs = loop.millis();
@@ -99,21 +123,21 @@ public final class RollbackState {
 
   /** Says that the shard is trusted, or closed. */
   public void awaitsNoWord(int shard) {
-    coldStarts.await(shard, Store.NO_COLD_START);
+    untrusted.clear(shard);
   }
 
-  /** Whether an operator or a host has spoken for the shard, as of a cold start if it has any. */
-  public boolean vouchedFor(int shard, long coldStart) {
-    return hosts.vouchesFor(shard) || coldStarts.vouchedFor(coldStart);
+  /** Whether a host has spoken for a shard of a database. */
+  public boolean vouchedFor(int shard) {
+    return hosts.vouchesFor(shard);
   }
 
   /** Whether a host that saw Tern's own store blank has spoken for shards not yet trusted once. */
   public boolean vouchedForFounding() {
-    return coldStarts.vouchedForFounding();
+    return founded;
   }
 
-  public long vouchedAtMs(int shard, long coldStart) {
-    return Math.max(hosts.vouchedAtMs(shard), coldStarts.vouchedAtMs(coldStart));
+  public long vouchedAtMs(int shard) {
+    return hosts.vouchedAtMs(shard);
   }
 
   /** Whether the store is a database, for some shard of which this host does not vouch. */
@@ -131,31 +155,28 @@ public final class RollbackState {
     hosts.holdsMarkOf(shard);
   }
 
-  /** Takes an operator's word for every shard, and that witnesses which are away may stay so. */
-  public void vouch() {
-    Vouch word = new Vouch(self, database.runs());
-    heard(word);
-    neighbours().forEach(it -> network.peer(it).send(word));
-    if (ofDatabase.getAsBoolean()) {
-      hosts.vouchForAll();
-      startTicking();
-    }
-    loop.execute(changed);
-  }
-
-  void heard(Vouch word) {
-    database.vouch(word.runs());
-    coldStarts.vouchForAwaited();
-  }
-
   public DatabaseWitnesses databaseWitnesses() {
     return database;
   }
 
-  /** Stops the region. {@code seen} says what was committed, and is not in the store. */
+  /** Stops every host of this one's store. {@code seen} says what was committed, and is missing. */
   public void wentBack(String seen) {
+    announce(new RollbackEvidence(seen, List.copyOf(coldStarts.values())));
+  }
+
+  /** The same, for the group that has this cold start. */
+  public void wentBack(String seen, long coldStart) {
+    announce(new RollbackEvidence(seen, List.of(coldStart)));
+  }
+
+  /** Stops the region, which has run a second directory, whichever store its hosts have now. */
+  public void ranApart(String seen) {
+    announce(RollbackEvidence.ofAnyStore(seen));
+  }
+
+  private void announce(RollbackEvidence found) {
     if (!stopped()) {
-      stopFor(seen);
+      stopFor(found);
       neighbours().forEach(this::ask);
     }
   }
@@ -166,7 +187,7 @@ public final class RollbackState {
   }
 
   public boolean stopped() {
-    return !evidence.isEmpty();
+    return !evidence.seen().isEmpty();
   }
 
   /** What an operator should know, or nothing. Any thread may ask. */
@@ -204,25 +225,25 @@ public final class RollbackState {
     if (theirs.region() != chart.region()) {
       return;
     }
-    coldStarts.vouchFor(theirs.coldStarts());
-    boolean knowsMore = coldStarts.vouched().size() > theirs.coldStarts().size();
+    founded |= theirs.founded();
+    boolean knowsMore = founded && !theirs.founded();
     if (ofDatabase.getAsBoolean()) {
       knowsMore = hosts.heard(theirs);
       startTicking();
     }
-    if (!theirs.evidence().isEmpty()) {
+    if (theirs.evidence().isAbout(coldStarts.values())) {
       stopFor(theirs.evidence());
-    } else if (stopped() || knowsMore) {
+    } else if (knowsMore || (stopped() && theirs.evidence().equals(RollbackEvidence.NONE))) {
       tell(theirs.from(), 0, theirs.question());
     }
   }
 
-  private void stopFor(String seen) {
+  private void stopFor(RollbackEvidence found) {
     if (!stopped()) {
-      evidence = seen;
+      evidence = found;
       problem =
-          "This region's store has gone back in time, so the region has stopped: %s, which the store lacks. Stop all its nodes, put the newest disks or database back, and start them. If there are none, use 'tern backup --stopped', 'tern lose' and 'tern restore'."
-              .formatted(seen);
+          "This region's store has gone back in time, so the region has stopped: %s, which the store lacks. Stop all its nodes, put the newest disks or database back, and start them. If there are none, run 'tern promote'. Only if the region has no standby, use 'tern backup --stopped', 'tern lose' and 'tern restore'."
+              .formatted(found.seen());
       LOG.error("{}", problem);
       loop.execute(stop);
       startTicking();
@@ -243,14 +264,14 @@ public final class RollbackState {
   }
 
   private void attend() {
-    boolean founded = chart.founder() && firstWaitAtMs <= loop.millis() - FOUNDER_ASKS_MS;
+    boolean sawBlank = chart.founder() && firstWaitAtMs <= loop.millis() - FOUNDER_ASKS_MS;
     if (ofDatabase.getAsBoolean()) {
-      hosts.attend(founded);
+      hosts.attend(sawBlank);
       hosts.unheard(ASKED_AT_ONCE).forEach(this::ask);
-    } else if (founded) {
-      coldStarts.vouchForFounding();
+    } else {
+      founded |= sawBlank;
     }
-    boolean waits = coldStarts.waits() || hosts.waits();
+    boolean waits = !untrusted.isEmpty() || hosts.waits();
     warnIfLong(waits);
     if (stopped() || waits || doubtsDatabase()) {
       List<Address> others = neighbours();
@@ -293,7 +314,7 @@ public final class RollbackState {
                 question,
                 answers,
                 hosts.vouched(),
-                coldStarts.vouched(),
+                founded,
                 evidence));
   }
 }

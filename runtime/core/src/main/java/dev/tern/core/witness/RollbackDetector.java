@@ -101,7 +101,9 @@ final class RollbackDetector implements ShardWitnesses {
       contradicted = true;
       cluster
           .storeTrust()
-          .wentBack("a host saw shard %d reach epoch %d".formatted(shard.number(), shard.epoch()));
+          .wentBack(
+              "a host saw shard %d reach epoch %d".formatted(shard.number(), shard.epoch()),
+              coldStart);
     }
     judgeRemembered(exchange.remembered(shard.number()));
     boolean warm = coldStart != Store.NO_COLD_START && coldStart == shard.meta().trustedColdStart();
@@ -117,7 +119,7 @@ final class RollbackDetector implements ShardWitnesses {
       shard.run(then);
     } else {
       opening = then;
-      cluster.storeTrust().awaitsWord(shard.number(), coldStart);
+      cluster.storeTrust().awaitsWord(shard.number());
     }
     attend();
   }
@@ -125,7 +127,7 @@ final class RollbackDetector implements ShardWitnesses {
   @Override
   public boolean trusted() {
     if (!trusted) {
-      long vouchedAtMs = cluster.storeTrust().vouchedAtMs(shard.number(), coldStart);
+      long vouchedAtMs = cluster.storeTrust().vouchedAtMs(shard.number());
       if (witnessed() && heardEnough(Math.max(askedAtMs, vouchedAtMs))) {
         trust();
       }
@@ -438,7 +440,9 @@ final class RollbackDetector implements ShardWitnesses {
   /** The last of a quorum is given time too: if the store is old, it may be the one that knows. */
   private void weighAnswers() {
     quorumAtMs = remote.quorumAnswered() ? Math.min(quorumAtMs, nowMs()) : Long.MAX_VALUE;
-    answeredEnough = remote.allAnswered() || quorumAtMs <= nowMs() - PATIENCE_MS;
+    answeredEnough =
+        !cluster.storeTrust().mayLackRegions()
+            && (remote.allAnswered() || quorumAtMs <= nowMs() - PATIENCE_MS);
     if (answeredEnough && local.ofDatabase() && exchange.others().length > 0) {
       cluster.storeTrust().vouchFor(shard.number());
     }
@@ -467,7 +471,7 @@ final class RollbackDetector implements ShardWitnesses {
                 region == cluster.region() ? "a host" : exchange.nameOf(region),
                 shard.number(),
                 history.holds(heard.committed()) ? "epoch " + heard.epoch() : heard.committed());
-    Runnable stop = () -> cluster.storeTrust().wentBack(evidence);
+    Runnable stop = () -> cluster.storeTrust().wentBack(evidence, coldStart);
     if (local.ofDatabase()) {
       shard.pipeline().endAfterFenceCheck(shard, stop);
     } else {
@@ -503,7 +507,7 @@ final class RollbackDetector implements ShardWitnesses {
   }
 
   private boolean vouchedFor() {
-    return cluster.storeTrust().vouchedFor(shard.number(), coldStart)
+    return cluster.storeTrust().vouchedFor(shard.number())
         || (!local.ofDatabase() && (trusted || answeredEnough || newlyFounded()));
   }
 

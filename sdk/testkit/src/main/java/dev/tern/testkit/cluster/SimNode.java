@@ -120,7 +120,7 @@ public final class SimNode {
     if (process.alive() || region.destroyed()) {
       return;
     }
-    if (region.nodes().stream().noneMatch(it -> it.process.alive())) {
+    if (!region.storeIsApart && region.nodes().stream().noneMatch(it -> it.process.alive())) {
       region.store().coldStart(); // Its replicas would have been on these nodes.
     }
     process = newProcess();
@@ -231,10 +231,12 @@ public final class SimNode {
     return process.alive() && loops.getFirst().membership().storeTrust().stopped();
   }
 
-  /** Gives an operator's word that the region's store is no old copy. */
-  public void vouch() {
-    Run first = loops.getFirst();
-    first.loop().execute(first.membership()::vouch);
+  /** As if its configuration listed another region. Call it as soon as it has started. */
+  public void expectOtherRegions() {
+    for (Run run : loops) {
+      Directory directory = cluster.directory.connect(process, region.store());
+      run.loop().execute(() -> run.membership().storeTrust().expectOtherRegions(directory));
+    }
   }
 
   /** Makes a call as the node does for an operator. If the node is down or dies, nobody answers. */

@@ -4,6 +4,7 @@ import dev.tern.core.directory.Standby;
 import dev.tern.core.port.Result;
 import dev.tern.core.standby.LogPoint;
 import dev.tern.core.standby.LogSpan;
+import dev.tern.core.standby.LogSpans;
 import dev.tern.core.standby.ShippedEntry;
 import dev.tern.core.standby.ShippedLog;
 import dev.tern.core.standby.Shipper;
@@ -11,6 +12,7 @@ import dev.tern.core.standby.StandbyLink;
 import dev.tern.core.store.LogVector;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +52,11 @@ public final class SimGroupLog {
     if (plan.revision() > (leader == null ? 0 : leader.plan().revision())) {
       lead(plan, link.get());
     }
+  }
+
+  /** As a disk that outlives its region shows it. */
+  public LogSpans asStopped() {
+    return new View(Objects.requireNonNull(leader).link());
   }
 
   /** Another replica leads, which has to ask the holders where to go on. */

@@ -5,6 +5,8 @@ import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Address;
 import dev.tern.core.schema.Catalog;
 import dev.tern.core.standby.StandbyLink;
+import dev.tern.recovery.Leftovers;
+import dev.tern.recovery.LostRegions;
 import dev.tern.recovery.Promotion;
 import dev.tern.recovery.RecoveryClient;
 import dev.tern.recovery.RegionFence;
@@ -25,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** A simulated cluster whose regions can have standbys, with its operator's commands. */
@@ -130,6 +133,25 @@ final class StandbyCluster {
         beside,
         (envoy, process) ->
             Promotion.run(envoy, region, fence, new Sites(process), Promotion.Consent.NONE));
+  }
+
+  /** Gives a site's standby what is left of these of its groups. */
+  Command shipLeftovers(SimRegion beside, SimRegion site, IntPredicate isLeft) {
+    Leftovers left =
+        new Leftovers(
+            group ->
+                isLeft.test(group)
+                    ? List.of(site.store().logs().get(group).asStopped())
+                    : List.of());
+    return start(
+        beside,
+        (envoy, process) ->
+            left.ship(envoy, site.name(), new Sites(process)).thenApply(_ -> topology()));
+  }
+
+  Command lose(SimRegion beside, String region, RegionFence fence) {
+    return start(
+        beside, (envoy, process) -> LostRegions.declare(envoy, region, fence, new Sites(process)));
   }
 
   /** Runs a command to its end, which must be a success. */

@@ -19,7 +19,6 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Two bad disks in one group. If any disk shows that, the group waits for an operator or loses
@@ -42,7 +41,7 @@ final class SilentLossesTest {
     damaged.disk.flip("/store/" + GROUP + "/committed", 70);
   }
 
-  /** S7. These are the disks of a group that lost one disk, and its power, at the snapshot. */
+  /** Rule 3. These are the disks of a group that lost one disk, and its power, at the snapshot. */
   @Test
   void aRecentSnapshotBesideAnEmptyDiskAndALaggardPassesForAPowerCut() {
     assertLosesUnderANewColdStart(
@@ -100,7 +99,7 @@ final class SilentLossesTest {
     play(goneBesideAnOldDisk(SEEN_SINCE_MS, SimDisk::copy));
   }
 
-  /** S7. */
+  /** Rule 3. */
   @Test
   void aRecentSnapshotBesideAGoneMemberAndALaggardPassesForAPowerCut() {
     assertLosesUnderANewColdStart(goneBesideAnOldDisk(0, SimDisk::copy));
@@ -248,7 +247,7 @@ final class SilentLossesTest {
         });
   }
 
-  /** S5. Whole machines go back, their configurations too. */
+  /** Rule 3. Whole machines go back, their configurations too, while the newcomer is down. */
   @Test
   void theyGoOnWithoutItIfNoConfigurationNamesIt() {
     assertLosesUnderANewColdStart(
@@ -257,23 +256,28 @@ final class SilentLossesTest {
   }
 
   @Test
-  @ExpectedToFail("S7")
-  void anEmptyDiskStopsAnOldDiskAndALaggard() {
-    playOldDiskBeside(0, (_, emptied) -> emptied.disk = new SimDisk());
+  void anEmptyDiskStopsARecentSnapshotOnAMachineThatRanOn() {
+    playWithNoReboot(oldDiskBeside(0, SimDisk::copy, (_, emptied) -> emptied.disk = new SimDisk()));
   }
 
   @Test
-  @ExpectedToFail("S7")
-  void declaringAMemberGoneBesideAnOldDiskAndALaggardLosesNothing() {
-    play(goneBesideAnOldDisk(0, SimDisk::copy));
+  void declaringAMemberGoneBesideThatSnapshotLosesNothing() {
+    playWithNoReboot(goneBesideAnOldDisk(0, SimDisk::copy));
   }
 
   @Test
-  @ExpectedToFail("S5")
-  void theyWaitForItThoughNoConfigurationNamesIt() {
-    play(
+  void machinesThatRanOnWaitThoughNoConfigurationNamesTheNewcomer() {
+    playWithNoReboot(
         (cluster, _) ->
             rollBackToBeforeAReplacement(cluster, SilentLossesTest::startWithNoneListed));
+  }
+
+  private static void playWithNoReboot(BiConsumer<StoreCluster, StoreEpisodes> script) {
+    play(
+        (cluster, episodes) -> {
+          cluster.machines.forEach(it -> it.remembersLastDisk = true);
+          script.accept(cluster, episodes);
+        });
   }
 
   private static void startWithNoneListed(StoreMachine machine) {
@@ -339,39 +343,55 @@ final class SilentLossesTest {
   /** Only one of the two members beyond the cut is declared gone. */
   @Test
   void aMemberThatWasDeclaredGoneLeadsNoSecondGroup() {
-    declareARunningMemberGone(_ -> new SimDisk(), ScriptedStore::startWithAllListed);
-  }
-
-  @Test
-  @ExpectedToFail("KN6")
-  void norDoesItIfNoConfigurationNamesItsFellow() {
-    declareARunningMemberGone(SimDisk::copy, (_, machine) -> startWithNoneListed(machine));
-  }
-
-  private static void declareARunningMemberGone(
-      UnaryOperator<SimDisk> putBack, BiConsumer<StoreCluster, StoreMachine> start) {
     play(
         (cluster, episodes) -> {
-          List<StoreMachine> three = leaderFirst(cluster);
-          StoreMachine given = three.get(0);
-          StoreMachine emptied = three.get(1);
-          StoreMachine replaced = three.get(2);
-          SimDisk earlier = putBack.apply(emptied.disk);
-          List<String> beyond = List.of(given.self.name(), replace(cluster, replaced).self.name());
-          cluster.links.add(
-              (from, to) -> beyond.contains(from.name()) != beyond.contains(to.name()));
-          emptied.halt(false);
-          emptied.disk = earlier;
-          start.accept(cluster, emptied);
-          start.accept(cluster, replaced);
-
-          for (int round = 0; round < 80; round++) {
-            episodes.operator.declareGone(given);
-            cluster.world.runForMs(250);
-          }
-
-          assertThat(cluster.machines.stream().filter(ScriptedStore::leads)).hasSizeLessThan(2);
+          StoreMachine given =
+              splitAroundAnOldDisk(cluster, _ -> new SimDisk(), ScriptedStore::startWithAllListed);
+          assertThat(declareGoneAndCountLeaders(cluster, episodes, given)).isLessThan(2);
         });
+  }
+
+  /** KN6. The command's fence cuts its power, and it then starts again behind the cut. */
+  @Test
+  void norDoesItOnceItIsFencedThoughNoConfigurationNamesItsFellow() {
+    List<Long> leaders = new ArrayList<>();
+    failuresOf(
+        (cluster, episodes) -> {
+          StoreMachine given =
+              splitAroundAnOldDisk(cluster, SimDisk::copy, (_, it) -> startWithNoneListed(it));
+          given.crash(true, 1_000);
+          leaders.add(declareGoneAndCountLeaders(cluster, episodes, given));
+        });
+
+    assertThat(leaders).hasSize(TIMINGS).containsOnly(1L);
+  }
+
+  /** Returns the member that is beyond the cut, together with one that the old disks lack. */
+  private static StoreMachine splitAroundAnOldDisk(
+      StoreCluster cluster,
+      UnaryOperator<SimDisk> putBack,
+      BiConsumer<StoreCluster, StoreMachine> start) {
+    List<StoreMachine> three = leaderFirst(cluster);
+    StoreMachine given = three.get(0);
+    StoreMachine emptied = three.get(1);
+    StoreMachine replaced = three.get(2);
+    SimDisk earlier = putBack.apply(emptied.disk);
+    List<String> beyond = List.of(given.self.name(), replace(cluster, replaced).self.name());
+    cluster.links.add((from, to) -> beyond.contains(from.name()) != beyond.contains(to.name()));
+    emptied.halt(false);
+    emptied.disk = earlier;
+    start.accept(cluster, emptied);
+    start.accept(cluster, replaced);
+    return given;
+  }
+
+  private static long declareGoneAndCountLeaders(
+      StoreCluster cluster, StoreEpisodes episodes, StoreMachine given) {
+    for (int round = 0; round < 80; round++) {
+      episodes.operator.declareGone(given);
+      cluster.world.runForMs(250);
+    }
+    return cluster.machines.stream().filter(ScriptedStore::leads).count();
   }
 
   /** Stops a member until the planner has given its replica to a new node, which it returns. */

@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -47,12 +48,14 @@ public final class IdentityAgent {
   private final IdentityFile file;
   private final List<String> keptAtStart;
   private final IdentityPoll poll;
+  private final FounderBeacon beacon;
   private final long startedAtMs;
   private final CompletableFuture<DiskIdentity> known = new CompletableFuture<>();
   private final CompletableFuture<String> mismatch = new CompletableFuture<>();
   private Supplier<ReplicaSummary> replicas = () -> ReplicaSummary.NONE;
   private Runnable onAdopted = () -> {};
   private List<Address> seeds;
+  private List<Address> directory;
   private Loop.Timer round;
 
   /** The store that this disk is taking. A write that failed may yet have reached the disk. */
@@ -60,6 +63,7 @@ public final class IdentityAgent {
 
   private boolean busy;
   private boolean confirmed;
+  private boolean asksAbroad;
   private long strangerHeardAtMs;
   private @Nullable String refusal;
   private volatile DiskIdentity disk;
@@ -88,6 +92,7 @@ public final class IdentityAgent {
     this.chores = chores;
     this.database = database;
     seeds = settings.seeds();
+    directory = settings.directoryFounders();
     fixed = FixedSettings.of(settings, database);
     file = new IdentityFile(folder);
     disk = file.open(loop.random());
@@ -101,6 +106,7 @@ public final class IdentityAgent {
       waitingFor = "this node's disk is empty, and it is asking for the region's store";
     }
     poll = new IdentityPoll(loop, network, settings);
+    beacon = new FounderBeacon(loop, network, settings, this::firstGroup);
     startedAtMs = loop.millis();
     strangerHeardAtMs = startedAtMs - EAGER_FOR_MS;
     network.listen(Protocol.IDENTITY, this::receive);
@@ -178,6 +184,29 @@ public final class IdentityAgent {
         });
   }
 
+  /** The same of {@code store.directory}, which must name a second region before that joins. */
+  public void nameDirectory(List<Address> nodes) {
+    List<Address> named =
+        nodes.stream().map(it -> it.withEndpoint(StoreSettings.ENDPOINT)).toList();
+    loop.execute(
+        () -> {
+          directory = named;
+          poll.meet(named);
+        });
+  }
+
+  /**
+   * On the loop: the nodes of other regions onto which the directory may have spread since the end
+   * of a log. They are those of {@code store.directory} that have not just said that they have no
+   * replica of it, and whomever one of them knows as its members.
+   */
+  public List<Address> mayHoldAbroad(LogPosition log) {
+    List<Address> abroad =
+        directory.stream().filter(it -> !it.region().equals(fixed.region())).toList();
+    asksAbroad = !abroad.isEmpty();
+    return asksAbroad ? poll.possibleHoldersAbroad(abroad.stream(), log) : List.of();
+  }
+
   /** On the loop: the seeds that were named last. */
   public List<Address> seeds() {
     return seeds;
@@ -242,6 +271,12 @@ public final class IdentityAgent {
   /** On the loop: stops asking. */
   public void stop() {
     round.cancel();
+    beacon.stop();
+  }
+
+  private Optional<IdentityMessage.Replaced> firstGroup() {
+    return Optional.ofNullable(store())
+        .map(it -> new IdentityMessage.Replaced(it.id(), replicas.get().members()));
   }
 
   private void round() {
@@ -252,7 +287,7 @@ public final class IdentityAgent {
     if (!mismatch.isDone() && (!confirmed || challenged || summary.asking())) {
       poll.meet(summary.members());
       boolean mayFound = settings.founders().getFirst().address().equals(settings.self().address());
-      poll.ask(mayFound && store() == null);
+      poll.ask((mayFound && store() == null) || (asksAbroad && summary.asking()));
     }
     weigh();
   }
@@ -265,11 +300,16 @@ public final class IdentityAgent {
         poll.take(answer);
         weigh();
       }
+      case IdentityMessage.Replaced word -> {
+        if (store() instanceof StoreIdentity store && store.id() == word.store()) {
+          poll.meet(word.members());
+        }
+      }
     }
   }
 
   private NodeIdentity own() {
-    return new NodeIdentity(disk, fixed, settings.directoryFounders(), replicas.get(), keepsData());
+    return new NodeIdentity(disk, fixed, directory, replicas.get(), keepsData());
   }
 
   private void weigh() {

@@ -3,7 +3,9 @@ package dev.tern.store.raft.identity;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.port.Address;
+import dev.tern.store.raft.wire.GroupView;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +23,20 @@ record NodeIdentity(
     boolean keepsData) {
   @Nullable StoreIdentity store() {
     return disk.store();
+  }
+
+  /**
+   * Whether its region founded the directory alone and still has all of it, and would not ask this
+   * other one after a restart.
+   */
+  boolean overlooks(String region) {
+    List<Address> members = replicas.membersOf(GroupView.DIRECTORY);
+    return store() instanceof StoreIdentity store
+        && !members.isEmpty()
+        && Stream.concat(
+                members.stream(), store.cluster().founders().stream().map(FoundingDisk::node))
+            .allMatch(it -> it.region().equals(fixed.region()))
+        && directory.stream().noneMatch(it -> it.region().equals(region));
   }
 
   static NodeIdentity read(Input in) {
