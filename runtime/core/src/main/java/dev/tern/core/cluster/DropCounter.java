@@ -77,7 +77,7 @@ final class DropCounter {
             .formatted(String.join(", ", names), total.actors() + ofType.actors())
         + (trouble.isEmpty()
             ? ""
-            : " It is held up (%s). Each region needs a host on the last build for this. If one has none, start the node on that build, run 'tern check', and list those names in host.counted_drops."
+            : " It is held up (%s). Each region needs a host on the last build for this. If one has none, start the node on that build, run 'tern check', and list those names in host.counted_drops. To give the values up uncounted, mark them @Dropped(discarded = ...)."
                 .formatted(trouble));
   }
 

@@ -45,9 +45,7 @@ final class SchemaComparison {
 
   private final List<String> removedTasks = new ArrayList<>();
   private final List<String> givenUp = new ArrayList<>();
-  private final List<Conflict> grownParameters = new ArrayList<>();
-  private final List<String> shrunkParameters = new ArrayList<>();
-  private final Set<List<StructKey>> comparedAsParameters = new HashSet<>();
+  private final ParameterFields parameterFields = new ParameterFields(conflicts::add);
 
   private SchemaComparison(boolean marked) {
     this.marked = marked;
@@ -79,12 +77,12 @@ final class SchemaComparison {
 
   /** The conflicts that are due to a new field in a parameter. */
   List<Conflict> grownParameters() {
-    return grownParameters;
+    return parameterFields.grown();
   }
 
   /** The fields that a parameter has lost, or migrates. */
   List<String> shrunkParameters() {
-    return shrunkParameters;
+    return parameterFields.shrunk();
   }
 
   /** Says what the recorded schema has, and the build gives up with {@link Dropped}. */
@@ -200,43 +198,8 @@ final class SchemaComparison {
     for (int i = 0; i < old.size(); i++) {
       String at = path + "(" + old.get(i).name() + ")";
       compareContents(at, old.get(i).shape(), now.get(i).shape());
-      refuseNewFields(at, kind, old.get(i).shape(), now.get(i).shape());
+      parameterFields.compare(at, kind, old.get(i).shape(), now.get(i).shape());
     }
-  }
-
-  /**
-   * An older call has no value for such a field, and one that is made up could erase a real one.
-   */
-  private void refuseNewFields(String path, String kind, Shape old, Shape now) {
-    if (old instanceof Shape.Struct from
-        && now instanceof Shape.Struct to
-        && comparedAsParameters.add(List.of(new StructKey(from), new StructKey(to)))) {
-      List<String> kept = sentFieldsOf(to);
-      sentFieldsOf(from).stream()
-          .filter(it -> !to.isUnion() && !kept.contains(it))
-          .forEach(it -> shrunkParameters.add(to.name() + "." + it));
-      for (Field field : to.fields().get()) {
-        Optional<Field> was = named(from.fields().get(), Field::name, field.name());
-        if (was.isPresent()) {
-          refuseNewFields(path + "." + field.name(), kind, was.get().shape(), field.shape());
-        } else if (!to.isUnion() && !drops(from.dropped(), field.name())) {
-          stranded(
-              "%s gains the field %s.%s, for which old callers and stored calls have no value"
-                  .formatted(path, to.name(), field.name()),
-              "Give this parameter a copy of %s as it was, under any name, and let the method say what becomes of %s. Add %s of another name for callers that know of it"
-                  .formatted(to.name(), field.name(), kind));
-          grownParameters.add(conflicts.getLast());
-        }
-      }
-    } else if (old.sameKind(now)) {
-      for (int i = 0; i < old.arguments().size(); i++) {
-        refuseNewFields(path, kind, old.arguments().get(i), now.arguments().get(i));
-      }
-    }
-  }
-
-  private static List<String> sentFieldsOf(Shape.Struct struct) {
-    return struct.fields().get().stream().filter(it -> !it.isMigrated()).map(Field::name).toList();
   }
 
   /**
@@ -484,11 +447,11 @@ final class SchemaComparison {
     }
   }
 
-  private static boolean drops(List<String> dropped, String name) {
+  static boolean drops(List<String> dropped, String name) {
     return dropped.contains(name) || dropped.contains(Dropped.EVERYTHING);
   }
 
-  private static <T> Optional<T> named(List<T> all, Function<T, String> nameOf, String name) {
+  static <T> Optional<T> named(List<T> all, Function<T, String> nameOf, String name) {
     return all.stream().filter(it -> nameOf.apply(it).equals(name)).findFirst();
   }
 
