@@ -1,6 +1,6 @@
 # X10. A player could use up a task's idempotency key, and skip its charge
 
-**Partly fixed.**
+**Fixed.**
 
 **Showed** A task charged under the key `mallory/17`. The player first spent nothing under a call id of his choosing, and the charge was taken for a repeat.
 
@@ -16,8 +16,8 @@ So for 15 minutes after that one upgrade, a key that a program gives works only 
 
 We rejected a look under the old id too, which would keep the unsafe hash in the product, and a start that waits out the 15 minutes, which stops all calls.
 
-**Left** A subject's receipt of format 3 is looked for under the new id, and its update may then be called lost. Let tentative updates settle before that upgrade. Nothing in such a receipt shows its format.
+A subject's receipt of format 3 would be looked for under the new id, and its update be called lost. Nothing in a receipt shows its format, so for 30 minutes after that upgrade all subjects' receipts are in doubt. By then the old ones have expired, unless a partition has held their age still.
 
 **Found by** The reviewers of `675720e5`.
 
-**Test of what is left** `RenamedSubjectKeyTest#aReceiptFromBeforeTheUpgradeLeadsToItsVerdict` is expected to fail.
+**Test** of that: `RenamedSubjectKeyTest#soIsAReceiptUntilAllFromBeforeHaveExpired`.

@@ -156,6 +156,12 @@ public final class AuthorizedConnection implements CallerPeer {
     if (objection == null && ask instanceof Call call && mayBeRenamed(call)) {
       objection = RenamedKeys.DOUBT;
     }
+    if (objection == null
+        && ask instanceof Inquiry
+        && !scope.isShared()
+        && policy.renamedKeys().mayIncludeReceipts(loop.wallMs())) {
+      objection = RenamedKeys.DOUBT_OF_RECEIPT;
+    }
     if (objection == null && !Role.SERVICE.isHeldBy(pass.identity())) {
       objection = objectionOfLimits(ask);
       // He may use a number again, or out of order, so his tasks lend none to their updates.

@@ -232,6 +232,8 @@ public final class GuardedCaller implements Tern {
       String inward = permitted(own).token();
       if (methodOf(own) == null) {
         decline(given, policy.catalog().lacking(own.actor()));
+      } else if (!scope.isShared() && policy.renamedKeys().mayIncludeReceipts(loop.wallMs())) {
+        decline(given, RenamedKeys.DOUBT_OF_RECEIPT);
       } else if ((own.id().named() || admitsNumber(own.id().client(), given))
           && charging(0, given) instanceof Consumer<Answer> listener) {
         ask.accept(inward, outward(own.id(), listener));

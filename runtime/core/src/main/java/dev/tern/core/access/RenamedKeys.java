@@ -17,6 +17,19 @@ public record RenamedKeys(long upgradedAtMs) {
       new Answer.InDoubt(
           "this key may have been used before the upgrade from disk format 3, under another id; read the actor, or give a new key its date, or wait until the upgrade is 15 minutes old");
 
+  /** Such a receipt would be looked for under another id, and its update be called lost. */
+  public static final Answer.InDoubt DOUBT_OF_RECEIPT =
+      new Answer.InDoubt(
+          "this receipt may be from before the upgrade from disk format 3; read the actor, or ask again once the upgrade is 30 minutes old");
+
+  /** By then a host has written off every earlier receipt, and says that it has expired. */
+  private static final long RECEIPTS_LAST_MS = 30 * 60_000;
+
+  /** Whether a subject's receipt may be from before the upgrade, which none shows. */
+  public boolean mayIncludeReceipts(long nowMs) {
+    return mayInclude(nowMs - RECEIPTS_LAST_MS);
+  }
+
   /** Whether a key of this date may have been used before the upgrade. */
   public boolean mayInclude(long firstUseMs) {
     return upgradedAtMs != 0 && firstUseMs <= upgradedAtMs;

@@ -1,11 +1,9 @@
 package dev.tern.testkit.simulation;
 
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.Identity;
 import dev.tern.api.View;
-import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.api.spi.Request;
@@ -18,34 +16,25 @@ import dev.tern.core.access.SubjectQuotas;
 import dev.tern.core.access.VerifiedToken;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.call.UpdateReceipt;
-import dev.tern.core.caller.CallerSettings;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Message;
 import dev.tern.core.port.Protocol;
-import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.probe.MultiProbeRef;
 import dev.tern.testkit.probe.SingleProbeRef;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A subject's idempotency keys had other ids in disk format 3. */
 final class RenamedSubjectKeyTest {
   private final Scenario scenario = new Scenario(Wiring.DIRECT);
   private final Loop loop = scenario.inWest.process().newLoop();
+  private final List<Message> told = new ArrayList<>();
 
   @Test
   void oneThatMayBeFromBeforeTheUpgradeIsInDoubtAndReachesNoHost() {
-    List<Message> told = new ArrayList<>();
-    AuthorizedConnection backend =
-        new AuthorizedConnection(
-            loop,
-            new AccessPolicy(Simulation.PROBES, List.of(), new RenamedKeys(loop.wallMs())),
-            new SubjectQuotas(),
-            VerifiedToken.until(Long.MAX_VALUE, Identity.of("backend", "service")),
-            told::add);
+    AuthorizedConnection backend = upgradedAgoMs(0);
 
     assertThat(backend.screen(Protocol.CALL, callAfter(14, CallId.named("k")))).isNull();
     assertThat(told).containsExactly(new CallMessage.Reply(2, RenamedKeys.DOUBT, 0));
@@ -54,26 +43,28 @@ final class RenamedSubjectKeyTest {
   }
 
   @Test
-  @ExpectedToFail("X10")
-  void aReceiptFromBeforeTheUpgradeLeadsToItsVerdict() {
+  void soIsAReceiptUntilAllFromBeforeHaveExpired() {
     Request update = MultiProbeRef.Requests.append("m", 1, 0);
-    CallId picked = CallId.named("k");
-    CallId inFormat3 = picked.withClient(CallId.named("backend/" + picked.client()).client());
-    List<Answer> answers = new ArrayList<>();
-    scenario.call(scenario.inWest, MultiProbeRef.Requests.look("m").withView(View.LATEST));
-    scenario.inEast.caller().call(update, inFormat3, 0, answers::add);
-    scenario.world.runForMs(5000);
-    assertThat(answers).hasExactlyElementsOfTypes(Answer.Tentative.class, Answer.Confirmed.class);
-    Answer.Tentative first = (Answer.Tentative) answers.getFirst();
-    UpdateReceipt held = UpdateReceipt.parse(requireNonNull(first.receipt()).token());
-    SimClient subject =
-        scenario.east.connect(
-            CallerSettings.defaults(),
-            VerifiedToken.until(Long.MAX_VALUE, Identity.of("backend", "service")));
-    scenario.world.runForMs(1000);
+    ActorId actor = ActorId.of(update.method().type().id(), update.key());
+    Output inquiry = new Output();
+    new CallMessage.Inquiry(
+            2, new UpdateReceipt(1, actor, update.method().id(), CallId.named("k"), 0))
+        .write(inquiry);
 
-    assertThat(scenario.inquire(subject, List.of(first.withReceipt(held.withId(picked)))))
-        .isInstanceOf(Answer.Confirmed.class);
+    assertThat(upgradedAgoMs(20 * 60_000).screen(Protocol.CALL, new Input(inquiry.toBytes())))
+        .isNull();
+    assertThat(told).containsExactly(new CallMessage.Reply(2, RenamedKeys.DOUBT_OF_RECEIPT, 0));
+    assertThat(upgradedAgoMs(31 * 60_000).screen(Protocol.CALL, new Input(inquiry.toBytes())))
+        .isNotNull();
+  }
+
+  private AuthorizedConnection upgradedAgoMs(long agoMs) {
+    return new AuthorizedConnection(
+        loop,
+        new AccessPolicy(Simulation.PROBES, List.of(), new RenamedKeys(loop.wallMs() - agoMs)),
+        new SubjectQuotas(),
+        VerifiedToken.until(Long.MAX_VALUE, Identity.of("backend", "service")),
+        told::add);
   }
 
   private Input callAfter(int minutes, CallId id) {
