@@ -6,11 +6,16 @@ import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
+import dev.tern.core.caller.CallerSettings;
 import dev.tern.core.cluster.RegionClock;
 import dev.tern.core.schema.Catalog;
 import dev.tern.core.shard.HostStats.Event;
 import dev.tern.core.shard.StoreKeys;
+import dev.tern.testkit.cluster.RegionShape;
+import dev.tern.testkit.cluster.SimClient;
+import dev.tern.testkit.cluster.SimCluster;
 import dev.tern.testkit.cluster.SimNode;
+import dev.tern.testkit.cluster.SimRegion;
 import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.market.ArchiveType;
 import dev.tern.testkit.market.Books.Plan;
@@ -20,6 +25,7 @@ import dev.tern.testkit.market.MayflyType;
 import dev.tern.testkit.market.SingleTraderRef;
 import dev.tern.testkit.market.SingleTraderType;
 import dev.tern.testkit.world.SimStore;
+import dev.tern.testkit.world.World;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.util.HexFormat;
@@ -116,21 +122,27 @@ final class AlarmsTest {
     assertThat(scenario.cluster.count(Event.ACTOR_DELETED)).isEqualTo(secondMs == 0 ? 1 : 2);
   }
 
+  /** As after an upgrade, the shard knows of no build but this one. */
   @Test
   void aTermOfDiskFormat6CountsOnlyFromTheNextUpdate() {
-    Scenario scenario = new Scenario(Wiring.DIRECT);
-    Catalog build = new Catalog(List.of(mayflyOf(30_000), ARCHIVE));
-    scenario.deploy(build);
-    scenario.call(scenario.inWest, MayflyRef.Requests.touch("asleep"));
-    scenario.cluster.nodes().forEach(SimNode::crash);
-    takeOutChanges(scenario.west.store(), ActorId.of(MayflyType.INSTANCE.id(), "asleep").shard());
-    scenario.deploy(build);
+    World world = new World(1);
+    SimCluster cluster =
+        new SimCluster(world, new Catalog(List.of(mayflyOf(30_000), ARCHIVE)), Wiring.DIRECT);
+    SimRegion west = cluster.start(new RegionShape("west", 1, 1, 1, 1 << 20));
+    SimClient client = west.connect(CallerSettings.defaults());
+    assertThat(cluster.awaitReady(10_000)).isTrue();
+    world.runForMs(3000);
+    client.caller().call(MayflyRef.Requests.touch("asleep"), _ -> {});
+    world.runForMs(2000);
+    west.nodes().forEach(SimNode::crash);
+    takeOutChanges(west.store(), ActorId.of(MayflyType.INSTANCE.id(), "asleep").shard());
+    west.nodes().forEach(SimNode::start);
 
-    scenario.world.runForMs(120_000);
-    assertThat(scenario.cluster.count(Event.ACTOR_DELETED)).isZero();
-    scenario.call(scenario.inWest, MayflyRef.Requests.touch("asleep"));
-    scenario.world.runForMs(70_000);
-    assertThat(scenario.cluster.count(Event.ACTOR_DELETED)).isOne();
+    world.runForMs(120_000);
+    assertThat(cluster.count(Event.ACTOR_DELETED)).isZero();
+    client.caller().call(MayflyRef.Requests.touch("asleep"), _ -> {});
+    world.runForMs(70_000);
+    assertThat(cluster.count(Event.ACTOR_DELETED)).isOne();
   }
 
   /** Spells the version after a term of 30 s in two bytes, and so leaves out what followed it. */
