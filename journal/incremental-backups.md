@@ -17,5 +17,5 @@ Only the last was built.
 
 An increment builds on the last whole file and not on the last increment, so it grows. A shard is written whole again once half of it differs, which also spreads those writes over many backups.
 
-The cluster is still read whole, so letters wait as long as before. That is the next thing to mend.
+The cluster is still read whole. Letters waited for all that time, until a backup became [one cut](consistent-cut.md).
 The seeds now take each backup as an increment on the one before, even across restores and clusters.

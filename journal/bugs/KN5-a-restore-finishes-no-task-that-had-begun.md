@@ -1,6 +1,6 @@
 # KN5. A restore finishes no task that had begun
 
-**Partly fixed.** A task in a surviving region that has heard only from its own actor is finished.
+**Fixed** for a whole cluster, whose backup is [one cut](../consistent-cut.md) and whose restore finishes every task. For one region that comes back from a backup, what is left is a limit.
 
 **Found by** A reading of the project's own records.
 
@@ -14,16 +14,19 @@ A trade, a task or an update that sends letters may have left something at a sur
 
 **Cost** A stuck task of a surviving actor runs its code again at each try, up to the first answer of another actor. It makes no call and does no blocking work.
 
-**Left**
+**A whole cluster** With no fault at all, a backup that was taken while 200 purses paid each other by tasks restored with 87 gold too many, and listed no stuck task. Its shards had been read at different moments.
+The seeds of `--kind backups` show that, and `HalfRestoredTest#aTaskThatHadMadeItsFirstUpdateMakesItsSecond`.
+
+**Left, when one region is restored**
 
 | a task that | is | what a fix would take |
 | --- | --- | --- |
 | has heard from another actor, even one that survived, or was called by a task | listed | Each answer would have to name its actor's era, in the log and on the wire. |
-| belongs to an actor that went back, as all do in a new cluster | listed, if the backup has its mark | A backup reads the log and the callees at different moments, so [finishing could make gold](../one-way-back.md#why-a-restore-finishes-no-task). All tasks would have to stand still for as long as each backup runs, and their callers time out. |
-| ended between the backup and the loss, or ran during the backup and has no mark in it | perhaps half undone, and **not listed** | Nothing is left to find it by: its steps are deleted when it ends, and its outcome after 20 minutes. Each callee would have to keep a record for a week, as for [a trade](../trades.md#a-lost-region). |
+| belongs to an actor that went back beside survivors | listed, if the backup has its mark | Its callees did not go back with it, so [finishing could make gold](../one-way-back.md#why-a-restore-finishes-no-task). |
+| ended between the backup and the loss | perhaps half undone, and **not listed** | Nothing is left to find it by: its steps are deleted when it ends, and its outcome after 20 minutes. Each callee would have to keep a record for a week, as for [a trade](../trades.md#a-lost-region). |
 
-Each of those changes a format or stops ordinary use, and none was built.
+All come of updates that are on no copy that is left. A promotion avoids them.
 
 **Test** `SurvivingTaskTest`. Three cases fail without the fix, and two without its conditions. On three real regions, 40 payments to players of a dead region were all finished, once each, within 40 s of its restore.
 
-**Test of what is left** `SurvivingTaskTest#oneThatHadEndedIsWholeOrListed` and `HalfRestoredTest#aTaskThatHadMadeItsFirstUpdateMakesItsSecond` are marked as expected to fail.
+**Test of what is left** `SurvivingTaskTest#oneThatHadEndedKeepsItsUpdateOfASurvivorAndLosesThatOfAnActorThatWentBack`.

@@ -1,11 +1,13 @@
 # U7. A letter that was delivered between two reads of a backup was lost by a restore
 
+**Fixed.** A backup is [one cut](../consistent-cut.md). Separate backups of regions are refused unless the operator accepts the loss, which is a limit.
+
 **Showed** A gift was confirmed before a backup began. Its receiver's shard was read, it was delivered, and its sender's was read. After the
 restore the gold was in neither. The same befell a letter between two backups of single regions, which the runbook advised.
 
 **Cause** Shards are read at different times, and a sender forgets a letter once it is acknowledged.
 
-**Fix** Before it reads anything, a backup has every shard store a hold (`LetterPause`, `LetterHolds`). Under it no letter leaves, and no
+**The first fix,** which the cut replaced. Before it reads anything, a backup has every shard store a hold (`LetterPause`, `LetterHolds`). Under it no letter leaves, and no
 acknowledgement counts. So each sender is saved as it was before any receiver was read, plus letters that never left, and nothing is lost,
 repeated, or received without having been sent. A hold outlives a failover, and lapses after 30 s unless it is renewed. The backup checks at
 its end that none has lapsed and that no region has joined, and otherwise begins again. The runbook now has all regions named in one command.
@@ -33,4 +35,4 @@ The refusal of separate backups was attacked by reading only, and nothing was fo
 
 **Found by** The reviewers of `675720e5`.
 
-**Test of what is left** `BackupGapsTest#aLetterThatWasConfirmedBeforeTwoSeparateBackupsGetsItsTurn` is marked as expected to fail. Its restore takes `--accept-data-loss`.
+**Test of what is left** `BackupGapsTest#aLetterThatPassedBetweenTwoSeparateBackupsIsLostOnlyOnAnOperatorsWord`.

@@ -1,66 +1,54 @@
 package dev.tern.recovery;
 
-import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
-import dev.tern.core.ActorId;
-import dev.tern.core.Formats;
-import dev.tern.core.Limits;
-import dev.tern.core.directory.Location;
 import dev.tern.core.directory.Topology;
-import dev.tern.core.recovery.LocationReport;
+import dev.tern.core.recovery.ClusterCut;
 import dev.tern.core.recovery.RecoveryRequest;
 import dev.tern.core.recovery.RecoveryResponse;
 import java.time.Instant;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/**
- * Copies regions to a folder while they serve. Each shard is copied as of one instant, and no
- * letter passes between the first of those instants and the last.
- */
+/** Copies one {@link ClusterCut} of some regions to a folder, while they serve. */
 public final class Backup {
-  private static final int CHASES = 10;
-  private static final int TRIES = 3;
+  private static final int TRIES = 6;
+
+  /**
+   * A random part of this passes between two tries, so that two backups stop spoiling each other.
+   */
+  private static final int MOST_PAUSE_MS = 2_000;
+
   private static final int SHARDS_CHECKED_AT_ONCE = 256;
 
   private final RecoveryClient envoy;
-  private final BackupFolder folder;
-
-  /** Those that are to be read. A backup of all does without those that are away. */
-  private List<Topology.Region> regions;
+  private final String cluster;
 
   /** Those that were asked for, or none for all. */
   private final List<String> names;
 
-  private final String[] digests = new String[Limits.SHARDS];
-  private final Set<Integer> unshipped = new TreeSet<>();
-  private final Set<Integer> untrusted = new TreeSet<>();
-  private final Topology atStart;
-  private Topology topology;
-  private long actors;
-  private long inTransit;
+  private final BackupFolder folder;
+  private final Consumer<String> progress;
+  private final Instant startedAt;
 
-  private Backup(RecoveryClient envoy, BackupFolder folder, Topology topology, List<String> names) {
+  /** Null until a try has got as far as reading, so that an earlier failure leaves no folder. */
+  private @Nullable BackupWriter writer;
+
+  private Backup(
+      RecoveryClient envoy,
+      String cluster,
+      List<String> names,
+      BackupFolder folder,
+      Consumer<String> progress) {
     this.envoy = envoy;
-    this.folder = folder;
-    this.atStart = topology;
-    this.topology = topology;
+    this.cluster = cluster;
     this.names = names;
-    this.regions =
-        names.isEmpty()
-            ? members()
-            : names.stream().distinct().map(name -> LostRegions.member(topology, name)).toList();
+    this.folder = folder;
+    this.progress = progress;
+    this.startedAt = Instant.ofEpochMilli(envoy.loop().wallMs());
   }
 
   /**
@@ -72,22 +60,20 @@ public final class Backup {
       List<String> regions,
       BackupFolder folder,
       Consumer<String> progress) {
-    Instant startedAt = Instant.ofEpochMilli(envoy.loop().wallMs());
-    return look(envoy, regions)
-        .thenCompose(topology -> new Backup(envoy, folder, topology, regions).run(TRIES, progress))
-        .thenCompose(backup -> backup.announce(backup.finish(cluster, startedAt)));
+    return new Backup(envoy, cluster, regions, folder, progress).run(TRIES);
   }
 
-  /** The backup is sound whether or not its regions hear of it. */
-  private CompletableFuture<BackupManifest> announce(BackupManifest manifest) {
-    return ShardSweep.together(
-            regions.stream().filter(it -> inTransit == 0 && !untrusted.contains(it.id())).toList(),
-            it -> envoy.ask(it, 0, new RecoveryRequest.NoteBackup()).handle((_, _) -> it))
-        .thenApply(_ -> manifest);
+  private CompletableFuture<BackupManifest> run(int triesLeft) {
+    return look()
+        .thenCompose(
+            topology ->
+                RetryPolicy.retry(
+                        envoy.loop(), "begin the backup", () -> callRoll(wantedIn(topology)))
+                    .thenCompose(present -> new Attempt(topology, present).run(triesLeft)));
   }
 
   /** A host's own topology may lack a region, which a backup of all would silently leave out. */
-  private static CompletableFuture<Topology> look(RecoveryClient envoy, List<String> names) {
+  private CompletableFuture<Topology> look() {
     return names.isEmpty()
         ? RetryPolicy.retry(
             envoy.loop(),
@@ -96,35 +82,35 @@ public final class Backup {
         : RetryPolicy.retry(envoy.loop(), "reach the cluster", envoy::look);
   }
 
-  /** Answers with the try that nothing spoiled. */
-  private CompletableFuture<Backup> run(int triesLeft, Consumer<String> progress) {
-    if (regions.isEmpty()) {
+  private List<Topology.Region> wantedIn(Topology topology) {
+    List<Topology.Region> wanted =
+        names.isEmpty()
+            ? topology.regions().stream().filter(it -> !it.standing().gone()).toList()
+            : names.stream().distinct().map(name -> LostRegions.member(topology, name)).toList();
+    if (wanted.isEmpty()) {
       throw new RecoveryFailed("The cluster has no region yet. Wait until its nodes are ready.");
     }
-    return RetryPolicy.retry(envoy.loop(), "begin the backup", () -> callRoll(progress))
-        .thenCompose(_ -> read(triesLeft, progress));
+    return wanted;
   }
 
   /** Leaves out the regions that are away, unless they were asked for by name. */
-  private CompletableFuture<Void> callRoll(Consumer<String> progress) {
-    List<Topology.Region> asked = regions;
+  private CompletableFuture<List<Topology.Region>> callRoll(List<Topology.Region> asked) {
     progress.accept("Reaching " + namesOf(asked));
     return ShardSweep.together(asked, region -> RollCall.answers(envoy, region))
-        .thenAccept(
+        .thenApply(
             answered -> {
               List<Topology.Region> away =
                   asked.stream().filter(it -> !answered.get(asked.indexOf(it))).toList();
               if (away.isEmpty()) {
-                return;
+                return asked;
               }
               if (!names.isEmpty() || away.equals(asked)) {
-                progress.accept(
-                    "No answer from " + namesOf(away) + "; no letter is held meanwhile");
+                progress.accept("No answer from " + namesOf(away));
                 throw new TransientFailure(
                     "no answer from " + namesOf(away) + adviceOnLeases(away));
               }
               progress.accept("No answer from " + namesOf(away) + ", which this backup will lack");
-              regions = asked.stream().filter(it -> !away.contains(it)).toList();
+              return asked.stream().filter(it -> !away.contains(it)).toList();
             });
   }
 
@@ -138,220 +124,124 @@ public final class Backup {
     return regions.stream().map(Topology.Region::name).collect(Collectors.joining(", "));
   }
 
-  private CompletableFuture<Backup> read(int triesLeft, Consumer<String> progress) {
-    progress.accept("Holding the letters of " + namesOf(regions) + ", and reading their shards");
-    LetterPause pause = new LetterPause(envoy, regions);
-    CompletableFuture<String> read =
-        pause
-            .begin()
-            .thenRun(pause::requireInForce)
-            .thenRun(folder::create)
-            .thenCompose(
-                _ -> ShardSweep.run(envoy.loop(), "back up", shard -> copy(shard, pause), progress))
-            .thenCompose(
-                _ -> pause.lasted().thenCombine(checkCaptures(pause), (lasted, _) -> lasted))
-            .thenApply(
-                lasted ->
-                    lasted ? "" : "a shard was out of reach for so long that it let its letters go")
-            .applyToEither(
-                pause.silent().thenApply(it -> it.name() + " fell silent"), flaw -> flaw);
-    return read.handle((_, _) -> pause)
-        .thenCompose(LetterPause::end)
-        .thenCompose(_ -> read)
-        .thenCompose(_ -> lookAgain())
-        .thenCompose(
-            _ -> {
-              String flaw = read.join().isEmpty() ? newcomers() : read.join();
-              if (flaw.isEmpty()) {
-                return completedFuture(this);
-              }
-              IntStream.range(0, Limits.SHARDS)
-                  .filter(it -> digests[it] != null)
-                  .forEach(folder::delete);
-              if (triesLeft == 1) {
-                throw new RecoveryFailed(
-                    "The backup was begun %d times, and during the last %s. Take another."
-                        .formatted(TRIES, flaw));
-              }
-              progress.accept("Beginning again, because " + flaw);
-              return new Backup(envoy, folder, topology, names).run(triesLeft - 1, progress);
-            });
+  private BackupWriter writer() {
+    writer = writer == null ? BackupWriter.create(folder) : writer;
+    return writer;
   }
 
-  private CompletableFuture<Void> copy(int shard, LetterPause pause) {
-    pause.requireInForce();
-    return snapshots(shard)
-        .thenCompose(first -> chase(shard, new ArrayList<>(first), inTransit(first), CHASES))
-        .thenAccept(
-            all -> {
-              pause.requireInForce();
-              digests[shard] = folder.write(shard, all);
-              actors += held(all).size();
-            });
-  }
-
-  /**
-   * Finds the regions whose promotion could take back some of what was read, and those whose stores
-   * may have gone back.
-   */
-  private CompletableFuture<Void> checkCaptures(LetterPause pause) {
-    return ShardSweep.run(
-        envoy.loop(),
-        "check",
-        SHARDS_CHECKED_AT_ONCE,
-        shard -> {
-          pause.requireInForce();
-          return ShardSweep.together(regions, region -> checkCapture(region, shard))
-              .thenRun(() -> {});
-        },
-        _ -> {});
-  }
-
-  private CompletableFuture<Void> checkCapture(Topology.Region region, int shard) {
+  private CompletableFuture<BackupManifest> beginAgain(String flaw, int triesLeft) {
+    if (writer != null) {
+      writer.discard();
+    }
+    if (triesLeft == 0) {
+      throw new RecoveryFailed(
+          "The backup was begun %d times, and during the last %s. Take another."
+              .formatted(TRIES, flaw));
+    }
+    progress.accept("Beginning again, because " + flaw);
     return envoy
-        .ask(region, shard, new RecoveryRequest.CheckCapture(!unshipped.contains(region.id())))
-        .thenApply(RecoveryResponse.CaptureChecked.class::cast)
-        .thenAccept(
-            checked -> {
-              if (!checked.shipped()) {
-                unshipped.add(region.id());
-              }
-              if (!checked.trusted()) {
-                untrusted.add(region.id());
-              }
-            });
+        .pauseMs(envoy.loop().random().nextInt(MOST_PAUSE_MS))
+        .thenCompose(_ -> run(triesLeft));
   }
 
-  /**
-   * The regions are not read at the same instant, so an actor that moved may have been read in its
-   * new region before it came, and in its old one after it went. Then they are read again.
-   */
-  private CompletableFuture<List<ShardBackup>> chase(
-      int shard, List<ShardBackup> all, Set<ActorId> missing, int chasesLeft) {
-    if (missing.isEmpty() || chasesLeft == 0) {
-      inTransit += missing.size();
-      return completedFuture(all);
+  /** One try, with one cut. */
+  private final class Attempt {
+    private final Topology topology;
+    private final List<Topology.Region> regions;
+    private final CutReader reader;
+    private final ClusterCut cut;
+
+    /** The ids of those whose promotion could take back some of what was read. */
+    private final Set<Integer> unshipped = new TreeSet<>();
+
+    /** The ids of those whose stores may have gone back. */
+    private final Set<Integer> untrusted = new TreeSet<>();
+
+    Attempt(Topology topology, List<Topology.Region> regions) {
+      this.topology = topology;
+      this.regions = regions;
+      this.reader = new CutReader(envoy, regions);
+      this.cut = reader.cut();
     }
-    return snapshots(shard)
-        .thenCompose(
-            again -> {
-              again.forEach(snapshot -> all.add(snapshot.of(missing)));
-              return chase(shard, all, inTransit(all), chasesLeft - 1);
-            });
-  }
 
-  /**
-   * The manifest must list a region that joined meanwhile, or a new cluster would give its id,
-   * which keys and sequencers in the backup may bear, to another.
-   */
-  private CompletableFuture<Void> lookAgain() {
-    return look(envoy, names)
-        .thenAccept(latest -> topology = latest.version() > topology.version() ? latest : topology);
-  }
-
-  private List<Topology.Region> members() {
-    return topology.regions().stream().filter(region -> !region.standing().gone()).toList();
-  }
-
-  private CompletableFuture<List<ShardBackup>> snapshots(int shard) {
-    return ShardSweep.together(regions, region -> ShardBackup.take(envoy, region, shard));
-  }
-
-  /**
-   * The actors that no snapshot holds, although the latest pointer leads to a region that is
-   * wanted.
-   */
-  private Set<ActorId> inTransit(List<ShardBackup> snapshots) {
-    Map<ActorId, Location> latest = latestLocations(snapshots);
-    latest.keySet().removeAll(held(snapshots));
-    latest.values().removeIf(at -> at.generation() == 1 || !leadsToWanted(at.region()));
-    return latest.keySet();
-  }
-
-  /**
-   * A handover to a region that has left goes to its heir, and its pointer still names the leaver.
-   * A pointer to a lost region leads nowhere: its actor is to start afresh.
-   */
-  private boolean leadsToWanted(int region) {
-    return wanted(region)
-        || (topology.region(region) instanceof Topology.Region it
-            && it.standing() == Topology.Standing.LEFT
-            && leadsToWanted(it.heir()));
-  }
-
-  private boolean wanted(int region) {
-    return regions.stream().anyMatch(it -> it.id() == region);
-  }
-
-  private static Map<ActorId, Location> latestLocations(List<ShardBackup> snapshots) {
-    Map<ActorId, Location> latest = new HashMap<>();
-    snapshots.stream()
-        .flatMap(ShardBackup::sightings)
-        .forEach(
-            it ->
-                latest.merge(
-                    it.actor(),
-                    it.location(),
-                    BinaryOperator.maxBy(Comparator.comparingLong(Location::generation))));
-    return latest;
-  }
-
-  /**
-   * A handover that was never acknowledged may be long out of date. It stands for its actor only
-   * while no region knows of a later move.
-   */
-  private static Set<ActorId> held(List<ShardBackup> snapshots) {
-    Map<ActorId, Location> latest = latestLocations(snapshots);
-    return snapshots.stream()
-        .flatMap(ShardBackup::sightings)
-        .filter(
-            it ->
-                it.kind() == LocationReport.Kind.RESIDENT
-                    || (it.kind() == LocationReport.Kind.MOVING
-                        && it.location().generation()
-                            == requireNonNull(latest.get(it.actor())).generation()))
-        .map(LocationReport::actor)
-        .collect(Collectors.toSet());
-  }
-
-  /** Says which region's actors the manifest would claim to hold, and were not read, if any. */
-  private String newcomers() {
-    for (Topology.Region region : topology.regions()) {
-      int id = region.id();
-      if (region.standby().siteTerm() > atStart.standby(id).siteTerm()) {
-        return region.name() + " was promoted";
-      }
-      if (wanted(id)) {
-        continue;
-      }
-      if (names.isEmpty() && atStart.lacks(id)) {
-        return region.name() + " joined";
-      }
-      if (wanted(topology.successor(id)) && !wanted(atStart.successor(id))) {
-        return "the actors of " + region.name() + " passed to its heir";
-      }
+    CompletableFuture<BackupManifest> run(int triesLeft) {
+      CompletableFuture<BackupManifest> written =
+          cut.take()
+              .thenCompose(_ -> look())
+              .thenCompose(this::copy)
+              .thenCompose(
+                  _ ->
+                      ShardSweep.run(
+                          envoy.loop(), "check", SHARDS_CHECKED_AT_ONCE, this::check, _ -> {}))
+              .thenCompose(_ -> cut.confirm())
+              .thenApply(_ -> finish());
+      // The views are kept until the manifest is written, since an erasure waits for them.
+      return CompletableFuture.anyOf(written, cut.lost())
+          .handle((_, _) -> cut)
+          .thenCompose(ClusterCut::release)
+          .thenCompose(
+              _ ->
+                  cut.lost().isDone()
+                      ? cut.lost().thenCompose(flaw -> beginAgain(flaw, triesLeft - 1))
+                      : written.thenCompose(this::announce));
     }
-    return "";
-  }
 
-  private BackupManifest finish(String cluster, Instant startedAt) {
-    List<Integer> ids = regions.stream().map(Topology.Region::id).toList();
-    BackupManifest manifest =
-        new BackupManifest(
-            Formats.BACKUP.newest(),
-            BackupLayout.CURRENT,
-            cluster,
-            startedAt,
-            topology,
-            ids,
-            actors,
-            inTransit,
-            List.of(digests),
-            false,
-            List.copyOf(unshipped),
-            List.copyOf(untrusted),
-            false);
-    folder.finish(manifest);
-    return manifest;
+    /**
+     * The directory is not cut. A topology that stood from before the first view until after the
+     * last is that of the cut.
+     */
+    private CompletableFuture<Void> copy(Topology afterCut) {
+      if (afterCut.version() > topology.version()) {
+        cut.lose("the regions, their standbys or their build changed");
+      }
+      reader.requireHeld();
+      BackupWriter files = writer();
+      progress.accept("Reading " + namesOf(regions) + " as of one cut");
+      return ShardSweep.run(envoy.loop(), "back up", shard -> copy(shard, files), progress);
+    }
+
+    private CompletableFuture<Void> copy(int shard, BackupWriter files) {
+      return ShardSweep.together(regions, region -> reader.read(region, shard))
+          .thenAccept(
+              stored -> {
+                reader.requireHeld();
+                files.write(shard, stored);
+              });
+    }
+
+    private CompletableFuture<Void> check(int shard) {
+      reader.requireHeld();
+      return ShardSweep.together(regions, region -> check(region, shard)).thenRun(() -> {});
+    }
+
+    private CompletableFuture<Void> check(Topology.Region region, int shard) {
+      return envoy
+          .ask(region, shard, new RecoveryRequest.CheckCapture(!unshipped.contains(region.id())))
+          .thenApply(RecoveryResponse.CaptureChecked.class::cast)
+          .thenAccept(
+              checked -> {
+                if (!checked.shipped()) {
+                  unshipped.add(region.id());
+                }
+                if (!checked.trusted()) {
+                  untrusted.add(region.id());
+                }
+              });
+    }
+
+    private BackupManifest finish() {
+      List<Integer> ids = regions.stream().map(Topology.Region::id).toList();
+      return writer()
+          .finishCut(
+              cluster, startedAt, topology, ids, List.copyOf(unshipped), List.copyOf(untrusted));
+    }
+
+    /** The backup is sound whether or not its regions hear of it. */
+    private CompletableFuture<BackupManifest> announce(BackupManifest manifest) {
+      return ShardSweep.together(
+              regions.stream().filter(it -> !untrusted.contains(it.id())).toList(),
+              it -> envoy.ask(it, 0, new RecoveryRequest.NoteBackup()).handle((_, _) -> it))
+          .thenApply(_ -> manifest);
+    }
   }
 }

@@ -23,8 +23,8 @@ import java.util.function.UnaryOperator;
 public final class RecoveryClient {
   private static final int ANSWER_WITHIN_MS = 10_000;
 
-  /** The end of a hold is sent again, or lapses by itself, so a silent host is soon passed over. */
-  private static final int END_ANSWERED_WITHIN_MS = 2_500;
+  /** Any other host can do as well, so a silent one is soon passed over. */
+  private static final int STEP_ANSWERED_WITHIN_MS = 4_000;
 
   private static final int MAX_HOPS = 3;
 
@@ -178,6 +178,12 @@ public final class RecoveryClient {
             });
   }
 
+  /** Asks one host of a region, whoever owns the shard. Trouble is an answer like any other. */
+  CompletableFuture<RecoveryResponse> askHost(
+      Address host, Topology.Region region, int shard, RecoveryRequest errand) {
+    return send(host, new Place(region.id(), shard), errand);
+  }
+
   private static RuntimeException failure(Address host, RecoveryResponse.Trouble trouble) {
     String reason = host + ": " + trouble.reason();
     return trouble.lasting() ? new RecoveryFailed(reason) : new TransientFailure(reason);
@@ -222,9 +228,13 @@ public final class RecoveryClient {
         network
             .peer(host)
             .send(new RecoveryMessage.Request(ticket, place.region(), place.shard(), errand));
-    boolean ending =
-        errand instanceof RecoveryRequest.Hold it && it.step() == RecoveryRequest.Hold.Step.END;
-    int withinMs = ending ? END_ANSWERED_WITHIN_MS : ANSWER_WITHIN_MS;
+    int withinMs =
+        switch (errand) {
+          case RecoveryRequest.StepCut _ -> STEP_ANSWERED_WITHIN_MS;
+          case RecoveryRequest.CheckCapture it when !it.awaitsStandby() ->
+              RollCall.AWAY_AFTER_MS / 2;
+          default -> ANSWER_WITHIN_MS;
+        };
     Loop.Timer patience =
         loop.scheduleMs(
             sent ? withinMs : 0,

@@ -3,10 +3,10 @@ package dev.tern.recovery;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tern.core.directory.Topology;
-import dev.tern.core.recovery.RecoveryRequest.Hold;
+import dev.tern.core.recovery.RecoveryRequest;
 import java.util.concurrent.CompletableFuture;
 
-/** Finds out whether every shard of a region answers, and holds no letter meanwhile. */
+/** Finds out whether every shard of a region answers. */
 final class RollCall {
   /** Longer than a failover, or than going round a cut link. */
   static final int AWAY_AFTER_MS = 5_000;
@@ -17,15 +17,12 @@ final class RollCall {
   private final Topology.Region region;
   private final CompletableFuture<Boolean> present = new CompletableFuture<>();
 
-  /** The end of a hold that never began, which changes nothing. */
-  private final Hold question;
-
   private long heardAtMs;
 
   private RollCall(RecoveryClient envoy, Topology.Region region) {
     this.envoy = envoy;
     this.region = region;
-    question = new Hold(envoy.loop().random().nextLong(), Hold.Step.END);
+
     heardAtMs = envoy.loop().millis();
   }
 
@@ -41,7 +38,9 @@ final class RollCall {
   private CompletableFuture<Void> ask(int shard) {
     return present.isDone()
         ? completedFuture(null)
-        : envoy.ask(region, shard, question).thenRun(() -> heardAtMs = envoy.loop().millis());
+        : envoy
+            .ask(region, shard, new RecoveryRequest.CheckCapture(false))
+            .thenRun(() -> heardAtMs = envoy.loop().millis());
   }
 
   private void watch() {

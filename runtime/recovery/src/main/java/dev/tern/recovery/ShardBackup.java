@@ -60,7 +60,7 @@ final class ShardBackup {
         .read(
             region,
             shard,
-            new RecoveryRequest.Capture(),
+            new RecoveryRequest.ListHomes(),
             RecoveryResponse.Rows.class,
             snapshot::add)
         .thenApply(_ -> snapshot);
@@ -110,7 +110,6 @@ final class ShardBackup {
   private void add(RecoveryResponse.Rows page) {
     clockS = page.clockS();
     page.present().forEach(this::put);
-    page.deleted().forEach(rows::remove);
   }
 
   private void put(Store.Entry entry) {

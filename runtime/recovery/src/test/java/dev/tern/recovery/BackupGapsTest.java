@@ -28,7 +28,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What was confirmed before a backup began, and is not there after the restore. */
 final class BackupGapsTest {
@@ -74,7 +73,7 @@ final class BackupGapsTest {
   }
 
   @Test
-  void anActorOnItsWayToARegionThatHasLeftIsLookedForAtTheHeir() {
+  void anActorOnItsWayToARegionThatHasLeftReachesTheHeir() {
     String ana = keysIn(0, SingleProbeType.INSTANCE.id(), 1).getFirst();
     drill.confirm("west", append(ana, 1));
     drill.client("south").caller().call(SingleProbeRef.Requests.look(ana).withMoveHere(), _ -> {});
@@ -159,18 +158,18 @@ final class BackupGapsTest {
   }
 
   @Test
-  void lettersStayPutThroughAFailoverAndGoOnAfterTheBackup() {
+  void aFailoverChangesNothingInTheCut() {
     deployTheMarket(drill);
     drill.call("south", SingleTraderRef.Requests.books(friend).withMoveHere());
+    give(1);
+
     CompletableFuture<BackupManifest> backup = begin();
     drill.world.runForMs(1000);
-    give();
-    drill.region("west").nodes().forEach(SimNode::crash);
-    drill.region("west").nodes().forEach(SimNode::start);
+    give(2);
+    drill.region("west").nodes().getFirst().crash();
 
-    assertThat(giftsAfterRestoring(backup)).containsExactly(1L, 1L);
-    drill.world.runForMs(2000);
-    assertThat(version(drill, "south", friend)).isEqualTo(1);
+    assertThat(giftsAfterRestoring(backup)).as("%s", drill.backupProgress).containsExactly(1L, 1L);
+    assertThat(version(drill, "south", friend)).isEqualTo(2);
   }
 
   @Test
@@ -194,9 +193,10 @@ final class BackupGapsTest {
   void oneBackupOfRegionsThatAreNamedLosesNoLetter() {
     deployTheMarket(drill);
     drill.call("south", SingleTraderRef.Requests.books(friend).withMoveHere());
+    give();
     CompletableFuture<BackupManifest> backup = begin("east", "west", "south");
     drill.world.runForMs(1000);
-    give();
+    give(2);
 
     assertThat(giftsAfterRestoring(backup)).containsExactly(1L, 1L);
   }
@@ -246,9 +246,9 @@ final class BackupGapsTest {
     assertThat(next.restore("east", last, ofSurvivor).restored()).isPositive();
   }
 
+  /** It is in neither backup. */
   @Test
-  @ExpectedToFail("U7")
-  void aLetterThatWasConfirmedBeforeTwoSeparateBackupsGetsItsTurn() {
+  void aLetterThatPassedBetweenTwoSeparateBackupsIsLostOnlyOnAnOperatorsWord() {
     deployTheMarket(drill);
     drill.call("south", SingleTraderRef.Requests.books(friend).withMoveHere());
     drill.call("west", SingleTraderRef.Requests.books(giver).withMoveHere());
@@ -260,17 +260,17 @@ final class BackupGapsTest {
     BackupFolder ofGiver = drill.backUp(parent.resolve("others"), "east", "west");
     Drill next = new Drill(2, "tern-2", 3, "east");
     deployTheMarket(next);
+    assertThatThrownBy(() -> next.restore("east", ofFriend, ofGiver))
+        .hasMessageContaining("--accept-data-loss");
     next.acceptsLoss = true;
-
     next.restore("east", ofFriend, ofGiver);
     next.world.runForMs(30_000);
 
     assertThat(List.of(version(next, "east", giver), version(next, "east", friend)))
-        .containsExactly(1L, 1L);
+        .containsExactly(1L, 0L);
   }
 
   @Test
-  @ExpectedToFail("KN31")
   void aLetterIsDeliveredWhileABackupRuns() {
     deployTheMarket(drill);
     drill.call("south", SingleTraderRef.Requests.books(friend).withMoveHere());
@@ -284,7 +284,6 @@ final class BackupGapsTest {
   }
 
   @Test
-  @ExpectedToFail("KN31")
   void aTradeIsMadeWhileABackupRuns() {
     Merchants.open(drill).create("buyer", "seller");
     CompletableFuture<BackupManifest> backup = begin();
@@ -296,7 +295,11 @@ final class BackupGapsTest {
   }
 
   private void give() {
-    Gift gift = new Gift(1, giver, friend, 30, Fate.WELCOME);
+    give(1);
+  }
+
+  private void give(int tag) {
+    Gift gift = new Gift(tag, giver, friend, 30, Fate.WELCOME);
     assertThat(drill.call("west", SingleTraderRef.Requests.give(giver, gift)))
         .hasExactlyElementsOfTypes(Answer.Confirmed.class);
   }

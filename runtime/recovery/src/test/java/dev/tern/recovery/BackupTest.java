@@ -57,8 +57,9 @@ final class BackupTest {
 
   @Test
   void aShardThatIsNeverQuietIsBackedUp() {
-    CompletableFuture<BackupManifest> backup = begin();
-    long tag = 0;
+    long tag = 1;
+    drill.confirm("west", append(tag));
+    CompletableFuture<BackupManifest> backup = drill.beginBackup(folder());
     while (!backup.isDone()) {
       drill.confirm("west", append(++tag));
       drill.world.runForMs(30);

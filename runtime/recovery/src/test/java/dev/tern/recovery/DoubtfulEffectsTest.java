@@ -276,7 +276,7 @@ final class DoubtfulEffectsTest {
     first.call("east", Requests.payments(LAGGARD.key()).withMoveHere());
     first.call("north", Requests.payLater(PAYER.key(), PAYEE));
     BackupFolder backup = first.backUp(parent.resolve("live"));
-    now = tenants(new Drill(2, "tern-2", 2, "east", "west", "north"));
+    now = tenants(new Drill(2, "tern-2", 2, "east", "west", "north").joined());
     now.world.runForMs(120_000);
     now.slowRead = new Drill.SlowRead(LAGGARD, new ArrayList<>());
     List<Runnable> reads = now.slowRead.held();
@@ -303,7 +303,7 @@ final class DoubtfulEffectsTest {
 
   /** Begins a restore, which fails before it has put the payee back. */
   private void restoreThePayer(BackupFolder backup) {
-    now = tenants(new Drill(2, "tern-2", 1, "east"));
+    now = tenants(new Drill(2, "tern-2", 1, "east").joined());
     now.world.runForMs(120_000);
     now.slowRead =
         new Drill.SlowRead(ActorId.of(TenantType.INSTANCE.id(), PAYEE), new ArrayList<>());

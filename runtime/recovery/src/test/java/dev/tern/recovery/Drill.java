@@ -26,6 +26,7 @@ import dev.tern.core.schema.Catalog;
 import dev.tern.core.shard.HostThresholds;
 import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.standby.StandbyLink;
+import dev.tern.core.store.Cuts;
 import dev.tern.core.store.Store;
 import dev.tern.testkit.cluster.RegionShape;
 import dev.tern.testkit.cluster.SimClient;
@@ -400,6 +401,9 @@ final class Drill {
           if (method.getName().equals("commit") && commitsVanish) {
             return null;
           }
+          if (method.getName().equals("cuts")) {
+            return slow(requireNonNull(real.cuts()), loop);
+          }
           if (method.getName().equals("scan") && slowScan instanceof SlowRead slow) {
             var done = (Consumer<Result<Store.Page>>) arguments[4];
             Consumer<Consumer<Result<Store.Page>>> scan =
@@ -433,6 +437,32 @@ final class Drill {
         };
     return (Store)
         Proxy.newProxyInstance(Store.class.getClassLoader(), new Class<?>[] {Store.class}, handler);
+  }
+
+  private Cuts slow(Cuts real, Loop loop) {
+    return new Cuts() {
+      @Override
+      public void step(long cut, Step step, Consumer<Result<Status>> done) {
+        real.step(cut, step, done);
+      }
+
+      @Override
+      public void scan(long cut, int shard, byte[] from, Consumer<Result<Rows>> done) {
+        real.scan(
+            cut,
+            shard,
+            from,
+            found -> {
+              if (slowScan instanceof SlowRead slow
+                  && found instanceof Result.Ok<Rows>(Rows rows)
+                  && has(rows.page(), slow.actor())) {
+                slow.held().add(() -> loop.execute(() -> real.scan(cut, shard, from, done)));
+              } else {
+                done.accept(found);
+              }
+            });
+      }
+    };
   }
 
   private static boolean has(Store.Page page, ActorId actor) {

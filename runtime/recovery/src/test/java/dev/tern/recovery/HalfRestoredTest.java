@@ -9,7 +9,6 @@ import dev.tern.testkit.trades.Merchant;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Updates that belong together, of which a restore must not leave only some. */
 final class HalfRestoredTest {
@@ -20,7 +19,6 @@ final class HalfRestoredTest {
   @TempDir Path folder;
 
   @Test
-  @ExpectedToFail("KN5")
   void aTaskThatHadMadeItsFirstUpdateMakesItsSecond() {
     Request ana = SingleProbeRef.Requests.look("ana");
     Request bo = SingleProbeRef.Requests.look("bo");
@@ -30,7 +28,7 @@ final class HalfRestoredTest {
     Request task =
         SingleProbeRef.Requests.relay("ana", 10, "bo", "lobby").withIdempotencyKey("once");
     drill.call("west", task);
-    Drill next = new Drill(2, "tern-2", 3, "east");
+    Drill next = new Drill(2, "tern-2", 3, "east", "west", "south");
 
     next.restore("east", drill.backUp(folder));
     next.call("east", task);

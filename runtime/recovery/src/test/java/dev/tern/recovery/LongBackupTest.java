@@ -27,14 +27,14 @@ final class LongBackupTest {
   @TempDir Path parent;
 
   @Test
-  void aCommandThatIsKeptBusyByItsDiskStillRenewsItsHolds() {
+  void aCommandThatIsKeptBusyByItsDiskStillRenewsItsViews() {
     drill.await(drill.beginBackup(slowFolder(100)));
 
     assertThat(drill.backupProgress).noneMatch(it -> it.startsWith("Beginning again"));
   }
 
   @Test
-  void aSharedActorsUpdatesWaitForRoomThatItsHeldLettersTakeUp() {
+  void aSharedActorWhoseLettersWouldFillItsOutboxLosesNoUpdate() {
     drill.cluster.deployUnchecked(new Catalog(Market.TYPES));
     drill.cluster.nodes().forEach(SimNode::crash);
     drill.cluster.nodes().forEach(SimNode::start);

@@ -237,9 +237,9 @@ final class OneLifeTest {
   }
 
   @Test
-  void aBackupListsARegionThatJoinedWhileItRan() {
+  void aBackupListsARegionThatJoinedBetweenItsStartAndItsCut() {
     CompletableFuture<BackupManifest> backup = drill.beginBackup(new BackupFolder(folder), "west");
-    drill.world.runForMs(1000);
+    assertThat(drill.world.runUntil(() -> !drill.backupProgress.isEmpty(), 5000)).isTrue();
     SimLinks.Cut operatorAlone = (from, _) -> from.name().endsWith("operator");
     drill.cluster.links().add(operatorAlone);
     drill.rejoin("abroad");

@@ -116,7 +116,7 @@ final class RestoreCoverageTest {
   }
 
   @Test
-  void aBackupDuringWhichARestoreEndedBeginsAgain() {
+  void aBackupThatWasCutBeforeARestoreEndedSaysThatItLacksTheLostRegion() {
     BackupFolder monday = drill.backUp(parent.resolve("monday"));
     lose("west");
     CompletableFuture<Restore.Tally> restore = drill.beginRestore("east", monday);
@@ -126,11 +126,11 @@ final class RestoreCoverageTest {
     assertThat(drill.world.runUntil(() -> Files.exists(during.path()), 5000)).isTrue();
     assertThat(restore).isNotDone();
 
-    assertThat(drill.await(backup).omitted()).isEmpty();
-    assertThat(drill.backupProgress)
-        .contains("Beginning again, because the actors of west passed to its heir");
+    assertThat(drill.await(backup).omitted()).containsExactly("west (lost)");
+    assertThat(restore).isCompleted();
     Drill next = new Drill(2, "tern-2", 3, "east");
-    next.restore("east", during);
+    assertThatThrownBy(() -> next.restore("east", during)).hasMessageContaining("west");
+    next.restore("east", drill.backUp(parent.resolve("after")));
     assertThat(ana(next)).containsExactly(1L);
   }
 

@@ -2,6 +2,7 @@ package dev.tern.simulator;
 
 import dev.tern.simulator.recovery.RecoverySimulation;
 import dev.tern.simulator.rollback.RollbackSimulation;
+import dev.tern.simulator.standby.BackupSimulation;
 import dev.tern.simulator.standby.MixedSimulation;
 import dev.tern.simulator.standby.StandbySimulation;
 import dev.tern.simulator.store.StoreSimulation;
@@ -40,6 +41,10 @@ public enum SeedKind {
    */
   MIXED(0, MixedSimulation::run),
 
+  /**
+   * Backups amid tasks, trades, letters, moves and faults, which must restore whole. Ask for it.
+   */
+  BACKUPS(0, BackupSimulation::run),
   /** Presence, events, ticks and the calendar, through long faults. It too must be asked for. */
   ROOMS(0, RoomSimulation::run);
 

@@ -216,8 +216,7 @@ public final class Activations<A extends Activation> {
   StoredState write(
       ActorId actor, StoredState before, byte[] header, byte[] state, byte @Nullable [] change) {
     Output value = shard.host().scratch().truncate(0);
-    StoredState image =
-        (shard.tapped() ? StoredState.ABSENT : before).next(header, state, change, value);
+    StoredState image = before.next(header, state, change, value);
     boolean whole = image.tailLength() == 0;
     shard
         .host()

@@ -362,11 +362,6 @@ final class ActorTrades implements TradingActor {
     effects.want();
   }
 
-  @Override
-  public boolean backupRuns() {
-    return shard.meta().letterHolds().any();
-  }
-
   private @Nullable Answer objectionTo(int method) {
     if (type.instances() != Instances.SINGLE
         || (type.method(method) == null && !type.hasDropped(method))) {

@@ -113,22 +113,14 @@ final class OutgoingLetters {
       @Override
       public boolean pending() {
         return channels.values().stream()
-            .anyMatch(it -> it.keepsAnyThrough(through) && !blocked(it));
+            .anyMatch(it -> it.keepsAnyThrough(through) && !stalls(it));
       }
 
       @Override
       public boolean stuck() {
-        return moved.getAsBoolean() || blockedBytes() > ActorEffects.ROOM_BYTES / 2;
+        return moved.getAsBoolean() || stalled.weightBytes() > ActorEffects.ROOM_BYTES / 2;
       }
     };
-  }
-
-  private long blockedBytes() {
-    return heldForBackup() ? 0 : stalled.weightBytes();
-  }
-
-  private boolean blocked(LetterChannel channel) {
-    return !heldForBackup() && stalls(channel);
   }
 
   private boolean stalls(LetterChannel channel) {
@@ -296,11 +288,7 @@ final class OutgoingLetters {
 
   /** A build that lacks the sender's own type could not save what comes of a letter. */
   private boolean sendsNothing() {
-    return heldForBackup() || post.catalog().type(id.type()) == null;
-  }
-
-  private boolean heldForBackup() {
-    return shard.meta().letterHolds().any();
+    return post.catalog().type(id.type()) == null;
   }
 
   /** Says that the actor has come from another region, whose outbox held its mark. */
@@ -381,14 +369,9 @@ final class OutgoingLetters {
     shard.host().regionCheck().neverJoined(channel.to.birthRegion(), activation.pinned(checked));
   }
 
-  /**
-   * No failure is final, because an earlier attempt may have got through. A backup may have read
-   * the receiver before these letters came, so while one runs they are kept, and sent again after.
-   */
+  /** No failure is final, because an earlier attempt may have got through. */
   private void answered(LetterChannel channel, LetterBatch sent, Answer answer) {
-    if (answer instanceof Answer.Confirmed it
-        && it.result() instanceof byte[] result
-        && !heldForBackup()) {
+    if (answer instanceof Answer.Confirmed it && it.result() instanceof byte[] result) {
       acknowledged(channel, sent, Acknowledgement.of(result));
     } else {
       failed(channel);

@@ -9,7 +9,6 @@ import dev.tern.core.port.Peer;
 import dev.tern.core.port.Result;
 import dev.tern.core.schema.Catalog;
 import dev.tern.core.shard.HostContext;
-import dev.tern.core.shard.LetterHolds;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.store.Cuts;
 import java.util.HashMap;
@@ -22,8 +21,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Where one host takes the errands of an operator's commands. It does nothing between them. */
 public final class RecoveryHandler {
-  /** A reader that has gone must not leave a shard recording its writes. */
-  private static final int CAPTURE_PATIENCE_MS = 60_000;
 
   private static final RecoveryResponse ENDED =
       new RecoveryResponse.Trouble(
@@ -33,9 +30,8 @@ public final class RecoveryHandler {
   private final Catalog catalog;
   private final IntFunction<@Nullable ShardContents> served;
 
-  private final Map<Integer, ShardCapture> captures = new HashMap<>();
   private final Map<Integer, RestoreParticipant> surveys = new HashMap<>();
-  private final Map<Integer, TradeReader> tradeReaders = new HashMap<>();
+  private final Map<Integer, ShardReader> readers = new HashMap<>();
 
   /**
    * @param served gives a shard by its number, or null if it is not open on this host
@@ -77,14 +73,14 @@ public final class RecoveryHandler {
       case RecoveryRequest.ListHeard it ->
           enter(request.shard(), answer, _ -> answer.accept(heardWithin(it.withinMs())));
       case RecoveryRequest.NoteBackup _ -> enter(request.shard(), answer, _ -> noteBackup(atOnce));
-      case RecoveryRequest.Hold it ->
-          enter(request.shard(), answer, contents -> hold(contents.shard(), it, atOnce));
+
       case RecoveryRequest.CheckCapture it ->
           enter(request.shard(), answer, contents -> check(contents.shard(), it, answer));
       case RecoveryRequest.Bind it ->
           enter(request.shard(), answer, contents -> bind(contents.shard(), it, answer));
-      case RecoveryRequest.Capture _ ->
-          enter(request.shard(), answer, contents -> capture(contents.shard(), answer));
+      case RecoveryRequest.ListHomes _ ->
+          enter(
+              request.shard(), answer, contents -> list(new HomeReader(contents.shard()), answer));
       case RecoveryRequest.Survey it ->
           enter(request.shard(), answer, contents -> survey(contents, it, answer));
       case RecoveryRequest.Turn it ->
@@ -94,7 +90,8 @@ public final class RecoveryHandler {
       case RecoveryRequest.Load it -> new ShardLoad(host, request.shard(), it, atOnce).start();
       case RecoveryRequest.CheckNames _ -> checkNames(request.shard(), atOnce);
       case RecoveryRequest.ListTrades _ ->
-          enter(request.shard(), answer, contents -> listTrades(contents.shard(), answer));
+          enter(
+              request.shard(), answer, contents -> list(new TradeReader(contents.shard()), answer));
       case RecoveryRequest.Redo it ->
           rejoin(request.shard(), it.session(), answer, part -> part.redo(it, answer));
       case RecoveryRequest.Order it ->
@@ -191,19 +188,6 @@ public final class RecoveryHandler {
     }
   }
 
-  private static void hold(
-      Shard shard, RecoveryRequest.Hold hold, Consumer<RecoveryResponse> answer) {
-    LetterHolds holds = shard.meta().letterHolds();
-    boolean lapsed = hold.step() == RecoveryRequest.Hold.Step.RENEW && !holds.renew(hold.backup());
-    if (hold.step() == RecoveryRequest.Hold.Step.BEGIN) {
-      holds.begin(hold.backup());
-    } else if (hold.step() == RecoveryRequest.Hold.Step.END) {
-      holds.end(hold.backup());
-    }
-    shard.afterCommit(
-        () -> answer.accept(lapsed ? new RecoveryResponse.Lapsed() : new RecoveryResponse.Done()));
-  }
-
   private void check(
       Shard shard, RecoveryRequest.CheckCapture check, Consumer<RecoveryResponse> answer) {
     boolean trusted = shard.witnesses().trusted();
@@ -212,7 +196,7 @@ public final class RecoveryHandler {
     if (check.awaitsStandby()) {
       shard.afterCommit(() -> host.standby().gate().whenSafe(shipped, unshipped));
     } else {
-      unshipped.run();
+      shard.afterCommit(unshipped);
     }
   }
 
@@ -230,29 +214,9 @@ public final class RecoveryHandler {
     shard.afterCommit(() -> answer.accept(new RecoveryResponse.Done()));
   }
 
-  private void capture(Shard shard, Consumer<RecoveryResponse> answer) {
-    ShardCapture capture = new ShardCapture(shard);
-    if (captures.put(shard.number(), capture) instanceof ShardCapture earlier) {
-      earlier.abandon("another backup is reading the shard");
-    }
-    capture.start(answer);
-    host.loop().scheduleMs(CAPTURE_PATIENCE_MS, () -> expire(capture, 0));
-  }
-
-  private void expire(ShardCapture capture, int pagesBefore) {
-    int pages = capture.pagesAsked();
-    if (pages > pagesBefore) {
-      host.loop().scheduleMs(CAPTURE_PATIENCE_MS, () -> expire(capture, pages));
-    } else {
-      capture.abandon("the reader was away for too long");
-      captures.remove(capture.shard.number(), capture);
-    }
-  }
-
-  private void listTrades(Shard shard, Consumer<RecoveryResponse> answer) {
-    TradeReader reader = new TradeReader(shard);
-    tradeReaders.put(shard.number(), reader);
-    shard.afterCommit(() -> reader.turn(0, answer));
+  private void list(ShardReader reader, Consumer<RecoveryResponse> answer) {
+    readers.put(reader.shard.number(), reader);
+    reader.shard.afterCommit(() -> reader.turn(0, answer));
   }
 
   private void survey(
@@ -272,10 +236,7 @@ public final class RecoveryHandler {
   }
 
   private void turn(Shard shard, RecoveryRequest.Turn turn, Consumer<RecoveryResponse> answer) {
-    if (captures.get(shard.number()) instanceof ShardCapture it && it.is(shard, turn.session())) {
-      it.turn(turn.page(), answer);
-    } else if (tradeReaders.get(shard.number()) instanceof TradeReader it
-        && it.is(shard, turn.session())) {
+    if (readers.get(shard.number()) instanceof ShardReader it && it.is(shard, turn.session())) {
       it.turn(turn.page(), answer);
     } else if (surveys.get(shard.number()) instanceof RestoreParticipant it
         && it.is(shard, turn.session())) {

@@ -33,7 +33,7 @@ public sealed interface RecoveryMessage extends Message {
       switch (errand) {
         case RecoveryRequest.Look _ -> out.writeByte(0);
         case RecoveryRequest.Propose it -> it.next().write(out.writeByte(1));
-        case RecoveryRequest.Capture _ -> out.writeByte(2);
+        case RecoveryRequest.ListHomes _ -> out.writeByte(2);
         case RecoveryRequest.Survey it ->
             out.writeByte(3)
                 .writeVarLong(it.topologyVersion())
@@ -44,8 +44,7 @@ public sealed interface RecoveryMessage extends Message {
         case RecoveryRequest.Install it ->
             new ShardEnvelope(0, region, shard, it.parcel())
                 .write(out.writeByte(5).writeVarLong(it.session()));
-        case RecoveryRequest.Hold it ->
-            out.writeByte(6).writeLong(it.backup()).writeByte(it.step().ordinal());
+
         case RecoveryRequest.Order it -> {
           it.actor().write(out.writeByte(7).writeVarLong(it.session()));
           out.writeVarLong(it.region())
@@ -84,16 +83,14 @@ public sealed interface RecoveryMessage extends Message {
           switch (in.readByte()) {
             case 0 -> new RecoveryRequest.Look();
             case 1 -> new RecoveryRequest.Propose(Topology.read(in));
-            case 2 -> new RecoveryRequest.Capture();
+            case 2 -> new RecoveryRequest.ListHomes();
             case 3 ->
                 new RecoveryRequest.Survey(in.readVarLong(), in.readVarInt(), in.readBoolean());
             case 4 -> new RecoveryRequest.Turn(in.readVarLong(), in.readVarInt());
             case 5 ->
                 new RecoveryRequest.Install(
                     in.readVarLong(), parcelFor(shard, ShardEnvelope.read(in)));
-            case 6 ->
-                new RecoveryRequest.Hold(
-                    in.readLong(), in.readEnum(RecoveryRequest.Hold.Step.values()));
+
             case 7 -> orderFor(shard, in);
             case 8 -> new RecoveryRequest.Bind(in.readVarLong(), in.readBoolean());
             case 9 -> new RecoveryRequest.ListTrades();
@@ -155,10 +152,7 @@ public sealed interface RecoveryMessage extends Message {
       switch (finding) {
         case RecoveryResponse.Outlook it -> it.topology().write(out.writeByte(0));
         case RecoveryResponse.Rows it ->
-            begin(1, it, out)
-                .writeVarLong(it.clockS())
-                .writeList(it.present(), Store.Entry::write)
-                .writeList(it.deleted(), (key, to) -> to.writeBytes(key));
+            begin(1, it, out).writeVarLong(it.clockS()).writeList(it.present(), Store.Entry::write);
         case RecoveryResponse.Sightings it ->
             begin(2, it, out).writeList(it.seen(), LocationReport::write);
         case RecoveryResponse.Done _ -> out.writeByte(3);
@@ -167,7 +161,7 @@ public sealed interface RecoveryMessage extends Message {
             out.writeByte(5).writeString(it.reason()).writeBoolean(it.lasting());
         case RecoveryResponse.CaptureChecked it ->
             out.writeByte(9).writeBoolean(it.trusted()).writeBoolean(it.shipped());
-        case RecoveryResponse.Lapsed _ -> out.writeByte(6);
+
         case RecoveryResponse.CutStatus it -> it.status().write(out.writeByte(21));
         case RecoveryResponse.CutRows it -> it.rows().write(out.writeByte(22));
         case RecoveryResponse.Heard it ->
@@ -193,15 +187,14 @@ public sealed interface RecoveryMessage extends Message {
                     in.readVarLong(),
                     in.readBoolean(),
                     in.readVarLong(),
-                    in.readList(Store.Entry::read),
-                    in.readList(Input::readBytes));
+                    in.readList(Store.Entry::read));
             case 2 ->
                 new RecoveryResponse.Sightings(
                     in.readVarLong(), in.readBoolean(), in.readList(LocationReport::read));
             case 3 -> new RecoveryResponse.Done();
             case 4 -> new RecoveryResponse.Elsewhere(Address.read(in));
             case 5 -> new RecoveryResponse.Trouble(in.readString(), in.readBoolean());
-            case 6 -> new RecoveryResponse.Lapsed();
+
             case 7 ->
                 new RecoveryResponse.Verdicts(
                     in.readBoolean(), in.readList(it -> VerdictPage.of(it.readBytes())));

@@ -26,18 +26,8 @@ public sealed interface RecoveryRequest {
   /** Has the directory install a topology, if its version is the next. */
   record Propose(Topology next) implements RecoveryRequest {}
 
-  /** Has a shard durably keep its letters with their senders, for one backup, or let them go. */
-  record Hold(long backup, Step step) implements RecoveryRequest {
-    /** Ordinals are on the wire. */
-    public enum Step {
-      BEGIN,
-      RENEW,
-      END
-    }
-  }
-
   /**
-   * Asks how far all that has been read of a shard can be relied on.
+   * Asks how far all that a shard has committed can be relied on.
    *
    * @param awaitsStandby whether to give the standby some seconds to take it
    */
@@ -54,8 +44,8 @@ public sealed interface RecoveryRequest {
     }
   }
 
-  /** Begins to read a shard's actors as of one instant. */
-  record Capture() implements RecoveryRequest {}
+  /** Begins to read a shard's actors and pointers. */
+  record ListHomes() implements RecoveryRequest {}
 
   /**
    * Binds a shard to a topology in which a restore is under way, and begins to read its sightings.

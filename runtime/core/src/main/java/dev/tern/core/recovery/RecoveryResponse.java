@@ -26,9 +26,7 @@ public sealed interface RecoveryResponse {
    *
    * @param clockS the shard's clock, on which the expiry times in the values are stated
    */
-  record Rows(
-      long session, boolean more, long clockS, List<Store.Entry> present, List<byte[]> deleted)
-      implements Page {}
+  record Rows(long session, boolean more, long clockS, List<Store.Entry> present) implements Page {}
 
   record Sightings(long session, boolean more, List<LocationReport> seen) implements Page {}
 
@@ -46,9 +44,6 @@ public sealed interface RecoveryResponse {
    * @param shipped whether no promotion can take back what it has committed
    */
   record CaptureChecked(boolean trusted, boolean shipped) implements RecoveryResponse {}
-
-  /** The hold that was to be renewed is over, so letters may have passed. */
-  record Lapsed() implements RecoveryResponse {}
 
   /** The shard is believed to be another host's. */
   record Elsewhere(Address owner) implements RecoveryResponse {}

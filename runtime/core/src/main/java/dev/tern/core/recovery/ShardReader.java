@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /** One reading of one shard under one epoch, a page at a time, at the reader's pace. */
-abstract sealed class ShardReader permits ShardCapture, RestoreParticipant, TradeReader {
+abstract sealed class ShardReader permits HomeReader, RestoreParticipant, TradeReader {
   private static final int PAGE_BYTES = 256 << 10;
 
   protected final Shard shard;

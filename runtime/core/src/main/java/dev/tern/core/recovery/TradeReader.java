@@ -20,9 +20,7 @@ final class TradeReader extends ShardReader {
   protected void read(Consumer<RecoveryResponse> answer) {
     scan(
         rows ->
-            answer.accept(
-                new RecoveryResponse.Rows(
-                    id, !scanned(), shard.clockS(), wanted(rows), List.of())));
+            answer.accept(new RecoveryResponse.Rows(id, !scanned(), shard.clockS(), wanted(rows))));
   }
 
   private static List<Store.Entry> wanted(List<Store.Entry> rows) {

@@ -5,10 +5,10 @@ import dev.tern.core.shard.Shard;
 import java.util.function.Supplier;
 
 /**
- * Has a batch wait that found no room for its letters, while those ahead of them are only held for
- * a backup or on their way. It is rejected only if receivers that keep failing have half the room,
- * or if it does not fit even after them. Any receiver may be in a region that has just come back,
- * so all then get a fresh start.
+ * Has a batch wait that found no room for its letters, while those ahead of them are on their way.
+ * It is rejected only if receivers that keep failing have half the room, or if it does not fit even
+ * after them. Any receiver may be in a region that has just come back, so all then get a fresh
+ * start.
  */
 final class LetterBudgetWait {
   private static final int LOOK_AGAIN_MS = 50;
@@ -51,7 +51,7 @@ final class LetterBudgetWait {
       batchesToSave = unsavedBefore;
       return true;
     }
-    if (!ahead.pending() || (waited && !shard.meta().letterHolds().any())) {
+    if (!ahead.pending() || waited) {
       return false;
     }
     waited = true;

@@ -1,7 +1,6 @@
 package dev.tern.core.shard;
 
 import dev.tern.api.spi.Answer;
-import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
 import dev.tern.core.Check;
@@ -61,7 +60,7 @@ public final class Shard {
   private final StoppedRuns stoppedRuns = new StoppedRuns(this);
   private boolean closed;
   private long lastTicket;
-  private Commit.@Nullable Visitor tap;
+
   private @Nullable Consumer<ActorId> changeListener;
   private Predicate<ShardMessage.AboutActor> offerListener = _ -> false;
 
@@ -201,19 +200,6 @@ public final class Shard {
 
   public boolean sealed() {
     return meta.heir() != 0;
-  }
-
-  /** Shows a visitor each batch as it is sealed. Meanwhile actors are saved whole. */
-  public void tap(Commit.Visitor visitor) {
-    tap = visitor;
-  }
-
-  public void untap(Commit.Visitor visitor) {
-    tap = tap == visitor ? null : tap;
-  }
-
-  public boolean tapped() {
-    return tap != null;
   }
 
   public CommitPipeline pipeline() {
@@ -460,11 +446,8 @@ public final class Shard {
   boolean sealBatch(Output commit) {
     boolean wrote = writes.size() > 0 && !closed;
     if (!closed) {
-      int at = commit.size();
+
       Commit.addBatch(commit, number, epoch, wrote ? ++sealedSequence : 0, writes);
-      if (tap != null) {
-        Commit.accept(new Input(commit.array(), at, commit.size() - at), tap);
-      }
     }
     writes =
         writes.array().length > KEPT_BUFFER_BYTES

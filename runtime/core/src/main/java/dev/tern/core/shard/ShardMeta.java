@@ -49,7 +49,6 @@ public final class ShardMeta {
    * @param earlierCapS what that was for those earlier epochs
    * @param lulls the long ones that ended within the time that outcomes are kept, oldest first
    * @param restoreWindow opened by the latest restore that the shard took part in
-   * @param backups those for which it holds its letters
    * @param writtenOffS no receipt of this time or earlier leads to a withdrawal
    * @param outageCountsUntilS see {@link #latelyApart}
    * @param unnotedMarksUntilS see {@link #mayHaveUnnotedMarks}
@@ -70,7 +69,6 @@ public final class ShardMeta {
       long earlierCapS,
       List<Lull> lulls,
       RestoreWindow restoreWindow,
-      List<Long> backups,
       long writtenOffS,
       long outageCountsUntilS,
       long unnotedMarksUntilS,
@@ -94,7 +92,6 @@ public final class ShardMeta {
             0,
             List.of(),
             RestoreWindow.UNKNOWN,
-            List.of(),
             0,
             0,
             0,
@@ -119,9 +116,7 @@ public final class ShardMeta {
           in.readVarLong(),
           in.readVarLong(),
           in.readList(it -> new Lull(it.readVarLong(), it.readVarLong())),
-          RestoreWindow.read(in),
-          // Disk formats before 4 end here.
-          in.remaining() > 0 ? in.readList(Input::readLong) : List.of(),
+          beforeHolds(RestoreWindow.read(in), in),
           in.remaining() > 0 ? in.readVarLong() : Math.max(0, clockS - KEPT_BEFORE_SAVE_S),
           // And format 4 here.
           in.remaining() > 0 ? in.readVarLong() : 0,
@@ -139,6 +134,14 @@ public final class ShardMeta {
           in.remaining() > 0 ? ExpiryTerms.read(in) : ExpiryTerms.UNKNOWN);
     }
 
+    /** Disk formats before 4 end here. Up to format 7, a list of running backups follows. */
+    private static RestoreWindow beforeHolds(RestoreWindow window, Input in) {
+      if (in.remaining() > 0) {
+        in.readList(Input::readLong);
+      }
+      return window;
+    }
+
     byte[] toBytes() {
       return new Output()
           .writeVarLong(clockS)
@@ -150,7 +153,7 @@ public final class ShardMeta {
           .writeVarLong(earlierCapS)
           .writeList(lulls, (it, to) -> to.writeVarLong(it.lastReceiptS()).writeVarLong(it.toS()))
           .writeRaw(restoreWindow.toBytes())
-          .writeList(backups, (it, to) -> to.writeLong(it))
+          .writeVarLong(0)
           .writeVarLong(writtenOffS)
           .writeVarLong(outageCountsUntilS)
           .writeVarLong(unnotedMarksUntilS)
@@ -169,7 +172,7 @@ public final class ShardMeta {
 
   private final Shard shard;
   private final ShardClock clock;
-  private final LetterHolds letterHolds;
+
   private final StoredCopies storedCopies;
   private final ChangeLogs changeLogs;
   private Stored stored = Stored.FRESH;
@@ -190,9 +193,6 @@ public final class ShardMeta {
     this.clock = clock;
     this.storedCopies = new StoredCopies(shard);
     this.changeLogs = new ChangeLogs(shard);
-    this.letterHolds =
-        new LetterHolds(
-            shard, () -> save(stored.hasMemories(), stored.heir(), stored.topologyVersion()));
   }
 
   /** The time that a new epoch would start from, in a shard that holds these entries. */
@@ -230,10 +230,6 @@ public final class ShardMeta {
 
   public ChangeLogs changeLogs() {
     return changeLogs;
-  }
-
-  public LetterHolds letterHolds() {
-    return letterHolds;
   }
 
   /** Adds the clock to the open batch, if it is more than so far ahead of what was last saved. */
@@ -481,7 +477,6 @@ public final class ShardMeta {
     if (!lossWindow.equals(found.lossWindow())) {
       forgottenDays = forgottenDays.withLossAt(shard.host().loop().wallMs());
     }
-    found.backups().forEach(letterHolds::lease);
   }
 
   int heir() {
@@ -538,7 +533,6 @@ public final class ShardMeta {
             earlierCapS,
             lullsUntil(nowS),
             window,
-            letterHolds.backups(),
             writtenOffS,
             outageCountsUntilS(),
             stored.unnotedMarksUntilS(),

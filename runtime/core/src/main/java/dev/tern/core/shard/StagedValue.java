@@ -31,7 +31,6 @@ public final class StagedValue {
   public boolean suits(int bytes) {
     return bytes > 2L * shard.host().thresholds().stagedPieceBytes()
         && !inUse
-        && !shard.tapped()
         && !shard.pipeline().slow()
         && shard.host().store().takesStagedValues();
   }
@@ -49,7 +48,7 @@ public final class StagedValue {
 
   /** Whether a {@link Commit.Operation#PUT_STAGED} in the open batch would end in this state. */
   public boolean holds(byte[] state) {
-    return state == complete && !shard.tapped();
+    return state == complete;
   }
 
   private void writePiece(byte[] state, int from, Runnable save) {

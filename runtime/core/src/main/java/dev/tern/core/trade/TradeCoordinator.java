@@ -259,10 +259,7 @@ public final class TradeCoordinator {
 
   /** Returns why not, if the trade was not committed. */
   private Answer.@Nullable Rejected commit(Trade trade) {
-    if (actor.backupRuns()) {
-      // It may have read a voter before its hold, and has yet to read this actor.
-      return notMade("a backup is being taken");
-    }
+
     if (unapplied.stream().mapToInt(it -> it.stored.length).sum() > MOST_UNAPPLIED_BYTES) {
       return tooManyOpen();
     }
@@ -279,9 +276,8 @@ public final class TradeCoordinator {
     return null;
   }
 
-  /** A backup may have read the hold, and must then find its ticket here. */
   private void applied(Decision decision, ActorId voter, Answer answer) {
-    if (answer instanceof Answer.Confirmed && !actor.backupRuns()) {
+    if (answer instanceof Answer.Confirmed) {
       decision.tellAtMs.remove(voter);
       if (decision.tellAtMs.isEmpty()) {
         unapplied.remove(decision);

@@ -57,7 +57,4 @@ public interface TradingActor {
 
   /** Asks for a turn in which the state may be touched. */
   void requestTurn();
-
-  /** Whether a backup is reading the cluster's shards, one after the other. */
-  boolean backupRuns();
 }

@@ -45,7 +45,6 @@ final class OldRecordsTest {
                 200,
                 List.of(new ShardMeta.Lull(30, 250)),
                 new RestoreWindow(2, 900),
-                List.of(),
                 0,
                 0,
                 1530,

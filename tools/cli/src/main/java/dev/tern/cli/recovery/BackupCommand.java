@@ -149,9 +149,8 @@ public final class BackupCommand implements Callable<Integer> {
         command.commandLine().getErr().println(Instant.now() + " " + e.getMessage());
       }
       long tookNanos = System.nanoTime() - beganNanos;
-      // Letters wait during a backup, so they get at least half of the time.
-      TimeUnit.NANOSECONDS.sleep(
-          Math.max(tookNanos, TimeUnit.MINUTES.toNanos(everyMinutes) - tookNanos));
+
+      TimeUnit.NANOSECONDS.sleep(TimeUnit.MINUTES.toNanos(everyMinutes) - tookNanos);
     }
     return once();
   }

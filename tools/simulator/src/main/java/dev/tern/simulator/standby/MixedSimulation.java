@@ -64,11 +64,15 @@ public final class MixedSimulation {
   }
 
   public static SeedReport run(long seed, @Nullable Consumer<String> trace) {
+    return report(seed, trace, world -> new MixedSimulation(world).play());
+  }
+
+  static SeedReport report(long seed, @Nullable Consumer<String> trace, Consumer<World> play) {
     World world = new World(seed);
     world.traceTo(trace);
     Throwable failure = null;
     try {
-      new MixedSimulation(world).play();
+      play.accept(world);
     } catch (RuntimeException | AssertionError e) {
       failure = e;
     }

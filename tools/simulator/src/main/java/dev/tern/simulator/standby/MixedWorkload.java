@@ -3,9 +3,7 @@ package dev.tern.simulator.standby;
 import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
-import dev.tern.core.caller.CallerSettings;
 import dev.tern.core.schema.Catalog;
-import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimRegion;
 import dev.tern.testkit.invariant.Violation;
 import dev.tern.testkit.probe.MultiProbeRef;
@@ -150,7 +148,7 @@ final class MixedWorkload {
     return MerchantType.HOLDINGS.decode(read(in, MerchantRef.Requests.holdings(merchant)));
   }
 
-  private static byte[] read(StandbyCluster in, Request query) {
+  static byte[] read(StandbyCluster in, Request query) {
     List<Answer> answers = List.of();
     for (int tries = 0; tries < 20; tries++) {
       List<Answer> awaited = send(in.any(in.sites()), query);
@@ -165,12 +163,9 @@ final class MixedWorkload {
   }
 
   private static List<Answer> send(SimRegion region, Request request) {
-    SimClient client =
-        region.clients().isEmpty()
-            ? region.connect(CallerSettings.defaults())
-            : region.clients().getFirst();
+
     List<Answer> answers = new ArrayList<>();
-    client.caller().call(request, answers::add);
+    StandbyCluster.clientOf(region).caller().call(request, answers::add);
     return answers;
   }
 

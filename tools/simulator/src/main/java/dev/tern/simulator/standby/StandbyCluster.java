@@ -1,8 +1,11 @@
 package dev.tern.simulator.standby;
 
+import dev.tern.core.caller.CallerSettings;
 import dev.tern.core.directory.Standby;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Address;
+import dev.tern.core.port.Loop;
+import dev.tern.core.port.Network;
 import dev.tern.core.schema.Catalog;
 import dev.tern.core.standby.StandbyLink;
 import dev.tern.recovery.Leftovers;
@@ -11,6 +14,7 @@ import dev.tern.recovery.Promotion;
 import dev.tern.recovery.RecoveryClient;
 import dev.tern.recovery.RegionFence;
 import dev.tern.recovery.StandbySites;
+import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimCluster;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.cluster.SimRegion;
@@ -164,6 +168,12 @@ final class StandbyCluster {
     command.outcome().join();
   }
 
+  static SimClient clientOf(SimRegion region) {
+    return region.clients().isEmpty()
+        ? region.connect(CallerSettings.defaults())
+        : region.clients().getFirst();
+  }
+
   static SimLinks.Cut cutOff(String machines) {
     return (from, to) -> from.region().equals(machines) != to.region().equals(machines);
   }
@@ -180,15 +190,21 @@ final class StandbyCluster {
 
   Command start(
       SimRegion beside, BiFunction<RecoveryClient, SimProcess, CompletableFuture<Topology>> body) {
+    return start(beside, (network, _) -> network, body);
+  }
+
+  /** The same, on a network that may treat its messages as it likes. */
+  Command start(
+      SimRegion beside,
+      BiFunction<Network, Loop, Network> wiring,
+      BiFunction<RecoveryClient, SimProcess, CompletableFuture<Topology>> body) {
     String name = "command-" + ++commands;
     world.trace(() -> "COMMAND " + name + " starts beside " + beside.name());
     SimProcess process =
         new SimProcess(world, beside.machines().name(), name, SimProcess.Role.CLIENT);
-    RecoveryClient envoy =
-        new RecoveryClient(
-            process.newLoop(),
-            cluster.internet().bind(process, new Address(beside.name(), name, 0, 0)),
-            beside.seeds());
+    Loop loop = process.newLoop();
+    Network network = cluster.internet().bind(process, new Address(beside.name(), name, 0, 0));
+    RecoveryClient envoy = new RecoveryClient(loop, wiring.apply(network, loop), beside.seeds());
     return new Command(process, body.apply(envoy, process));
   }
 
