@@ -7,14 +7,18 @@ import dev.tern.core.Check;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.directory.Topology.Region;
 import dev.tern.core.directory.Topology.Standing;
+import dev.tern.core.port.Address;
 import dev.tern.core.recovery.RecoveryRequest;
+import dev.tern.core.recovery.RecoveryResponse;
 import dev.tern.core.store.Store;
 import dev.tern.core.store.StoredShard;
 import dev.tern.recovery.Restore.Source;
 import dev.tern.recovery.Restore.Tally;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -29,7 +33,9 @@ import java.util.random.RandomGenerator;
 final class CutRestore {
   private static final int PART_BYTES = 1 << 20;
   private static final int SHARDS_ASKED_AT_ONCE = 256;
+  private static final int PASSED_OVER_MS = 30_000;
 
+  private final Map<Address, Long> passedOverUntilMs = new HashMap<>();
   private final RecoveryClient envoy;
   private final Topology loading;
   private final Source source;
@@ -90,11 +96,31 @@ final class CutRestore {
             : Batches.of(stored.rows(), Store.Entry::sizeBytes, PART_BYTES);
     return Batches.inTurn(
         parts,
-        rows ->
-            envoy.askWaiting(
-                machines,
-                shard,
-                new RecoveryRequest.Load(manifest.id(), new StoredShard(stored.epoch(), rows))));
+        rows -> {
+          var part = new RecoveryRequest.Load(manifest.id(), new StoredShard(stored.epoch(), rows));
+          return RetryPolicy.retry(
+              envoy.loop(), "restore shard " + shard, () -> send(machines, shard, part));
+        });
+  }
+
+  /** Any seed will do, but one that has just failed may be down. */
+  private CompletableFuture<RecoveryResponse> send(
+      Region machines, int shard, RecoveryRequest.Load part) {
+    long nowMs = envoy.loop().millis();
+    List<Address> sound =
+        machines.seeds().stream()
+            .filter(it -> passedOverUntilMs.getOrDefault(it, nowMs) <= nowMs)
+            .toList();
+    List<Address> hosts = sound.isEmpty() ? machines.seeds() : sound;
+    Address host = hosts.get(envoy.loop().random().nextInt(hosts.size()));
+    return envoy
+        .askWaiting(host, shard, part)
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                passedOverUntilMs.put(host, envoy.loop().millis() + PASSED_OVER_MS);
+              }
+            });
   }
 
   private static Region waitingFor(Region old, Topology topology) {

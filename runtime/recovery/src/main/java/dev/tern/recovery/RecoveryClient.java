@@ -164,10 +164,8 @@ public final class RecoveryClient {
     return ask(new Place(region.id(), shard), region.seeds(), errand, MAX_HOPS);
   }
 
-  /** The same, of each seed in turn of a region that has no id, and whose shards have no owners. */
-  CompletableFuture<RecoveryResponse> askWaiting(
-      Topology.Region region, int shard, RecoveryRequest errand) {
-    Address host = region.seeds().get(nextSeed++ % region.seeds().size());
+  /** The same, of a host in a region that has no id, and whose shards have no owners. */
+  CompletableFuture<RecoveryResponse> askWaiting(Address host, int shard, RecoveryRequest errand) {
     return send(host, new Place(RecoveryMessage.ANY_REGION, shard), errand)
         .thenApply(
             finding -> {

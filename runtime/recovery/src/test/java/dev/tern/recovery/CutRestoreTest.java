@@ -1,23 +1,32 @@
 package dev.tern.recovery;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
+import dev.tern.core.data.Erasure;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.shard.HostStats;
+import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.standby.StandbyGroup;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.probe.MultiProbeRef;
 import dev.tern.testkit.probe.SingleProbeRef;
 import dev.tern.testkit.probe.SingleProbeType;
 import dev.tern.testkit.trades.Merchant;
+import dev.tern.testkit.trades.MerchantType;
 import dev.tern.testkit.world.SimLinks;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A new cluster starts on one whole backup, as after a power cut. */
 final class CutRestoreTest {
@@ -76,6 +85,62 @@ final class CutRestoreTest {
     assertThat(next.holdings(Merchant.NOTARY).attested()).containsExactly(1L, 1L);
   }
 
+  @ParameterizedTest
+  @CsvSource({"ana, bo", "bo, ana"})
+  void aTraderWhosePartnerIsErasedIsNotHeldForEver(String erased, String other) {
+    Merchants market = Merchants.open(drill);
+    market.in("south").create("bo", Merchant.NOTARY);
+    market.create("ana");
+    drill.client("east").caller().call(Merchants.deal(1, 30, "ana", "bo"), _ -> {});
+    drill.world.runUntil(() -> drill.cluster.count(HostStats.Event.TRADE_MADE) > 0, 2000);
+    drill.silence("east", "south");
+    drill.world.runForMs(500);
+    BackupFolder backup = backUp("all");
+    ErasureList list = drill.listBeside(backup);
+    list.add(
+        List.of(new Erasure(ActorId.of(MerchantType.INSTANCE.id(), erased), list.family(), 9)));
+
+    Merchants next = Merchants.open(new Drill(2, "tern-2", 3, "east", "west", "south"));
+    next.drill().heedingLists().restore("west", backup);
+    next.drill().world.runForMs(60_000);
+
+    next.confirm(Merchants.deal(2, 1, other, "cy"));
+    next.drill().world.runForMs(10_000);
+    ActorId trader = ActorId.of(MerchantType.INSTANCE.id(), other);
+    byte[] unfinished = StoreKeys.outbox(StoreKeys.Role.HOME, trader);
+    assertThat(next.drill().cluster.regions())
+        .allSatisfy(it -> assertThat(it.store().keys(trader.shard(), unfinished)).isEmpty());
+  }
+
+  @Test
+  void aReceiptIsConfirmedOnlyIfTheBackupHasItsUpdate() {
+    drill.confirm("east", MultiProbeRef.Requests.append("lobby", 1, 0));
+    drill.confirm("west", MultiProbeRef.Requests.look("lobby"));
+    drill.silence("west", "east");
+    String journaled = receiptOf(2);
+    drill.world.runForMs(2000);
+    BackupFolder backup = backUp("all");
+    drill.world.runForMs(600_000);
+    String tooLate = receiptOf(3);
+    Drill next = new Drill(2, "tern-2", 3, "east", "west", "south");
+    next.restore("east", backup);
+
+    List<Answer> ofJournaled = new ArrayList<>();
+    List<Answer> ofTooLate = new ArrayList<>();
+    next.client("west").caller().inquire(journaled, ofJournaled::add);
+    next.client("west").caller().inquire(tooLate, ofTooLate::add);
+    next.world.runForMs(20_000);
+
+    assertThat(ofJournaled.getLast()).isInstanceOf(Answer.Confirmed.class);
+    assertThat(ofTooLate.getLast()).isInstanceOfAny(Answer.Rejected.class, Answer.Invalid.class);
+    assertThat(next.confirm("east", MultiProbeRef.Requests.look("lobby"))).containsExactly(1L, 2L);
+  }
+
+  private String receiptOf(long tag) {
+    Answer first = drill.call("west", MultiProbeRef.Requests.append("lobby", tag, 0)).getFirst();
+    return requireNonNull(((Answer.Tentative) first).receipt()).token();
+  }
+
   @Test
   void regionsKeepTheirIdsAndNamesTheirActorsAndNoEpochIsUsedAgain() {
     drill.confirm("west", SingleProbeRef.Requests.append("ana", 1, 0));
@@ -119,6 +184,19 @@ final class CutRestoreTest {
 
     assertThat(next.confirm("south", ANA)).containsExactly(1L);
     assertThatThrownBy(() -> next.restore("east", first)).hasMessageContaining("already");
+  }
+
+  @Test
+  void aNewNodeThatIsDownDoesNotStopTheLoadOfALargeShard() {
+    IntStream.iterate(0, i -> i + 1)
+        .mapToObj(i -> "p" + i)
+        .filter(it -> ActorId.of(SingleProbeType.INSTANCE.id(), it).shard() == 7)
+        .limit(24)
+        .forEach(it -> drill.confirm("west", SingleProbeRef.Requests.append(it, 1, 600_000)));
+    Drill next = new Drill(2, "tern-2", 3, "east", "west", "south");
+    next.region("west").nodes().getLast().crash();
+
+    assertThat(next.restore("east", backUp("all")).restored()).isEqualTo(24);
   }
 
   @Test

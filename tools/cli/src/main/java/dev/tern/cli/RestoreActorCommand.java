@@ -14,6 +14,7 @@ import dev.tern.core.state.Delta;
 import dev.tern.local.LocalClusterException;
 import dev.tern.recovery.BackupFolder;
 import dev.tern.recovery.BackupReader;
+import dev.tern.recovery.ErasureList;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -78,6 +79,9 @@ final class RestoreActorCommand implements Callable<Integer> {
             .formatted(dryRun, acceptsLoss ? "none" : old ? "doubtful" : "later");
     try (StateRequests requests = new StateRequests(where, authority, Duration.ofSeconds(20))) {
       ActorRow earlier = find(reader, present(requests, path).row().actor());
+      if (undelete && isErased(reader, earlier.actor())) {
+        throw new LocalClusterException("The actor has been erased, and that is final.");
+      }
       KeptState kept = new KeptState(earlier, reader.lineage().cluster());
       for (int i = 0; i < TRIES; i++) {
         KeptState now = present(requests, path);
@@ -129,6 +133,14 @@ final class RestoreActorCommand implements Callable<Integer> {
           "The actor has been deleted. To bring it back, add --undelete.");
     }
     return present;
+  }
+
+  /** Its owner refuses too, unless that is a region which has joined since. */
+  private static boolean isErased(BackupReader reader, ActorId actor) {
+    return ErasureList.beside(reader.folder(), reader.manifest().topology().family())
+        .read(_ -> {})
+        .stream()
+        .anyMatch(it -> it.actor().equals(actor));
   }
 
   private static ActorRow find(BackupReader reader, ActorId actor) {
