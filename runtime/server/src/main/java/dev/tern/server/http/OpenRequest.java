@@ -28,7 +28,7 @@ final class OpenRequest {
 
   private static final int OVERHEAD_BYTES = 2048;
   private static final int PIECE_OVERHEAD_BYTES = 32;
-  private static final int LARGE_RESPONSE_BYTES = 16 << 10;
+  private static final int LARGE_BYTES = 16 << 10;
 
   private static final Response NO_ROOM =
       Response.failure(
@@ -48,6 +48,7 @@ final class OpenRequest {
 
   private int bodyBytes;
   private int requestBytes;
+  private int largeBodyBytes;
   private int responseBytes;
   private boolean continueOwed;
   private @Nullable Response response;
@@ -86,7 +87,9 @@ final class OpenRequest {
     if (wholeBytes > LARGEST_BODY_BYTES) {
       String reason = "the body is too large; send at most " + LARGEST_BODY_BYTES + " bytes";
       respond(BadRequest.tooLarge(reason).response());
-    } else if (budget.requests().tryAcquire(moreBytes)) {
+    } else if (moreBytes >= LARGE_BYTES && budget.largeBodies().tryAcquire(moreBytes)) {
+      largeBodyBytes += moreBytes;
+    } else if (moreBytes < LARGE_BYTES && budget.requests().tryAcquire(moreBytes)) {
       requestBytes += moreBytes;
     } else {
       respond(Response.overloaded("this node has too many requests open; retry shortly"));
@@ -132,7 +135,7 @@ final class OpenRequest {
       release();
       // One of any size fits, as the JSON of a large state, but no two such at once.
       int bytes = Math.min(given.body().length, HttpMemoryBudget.POOL_BYTES / 4 * 3);
-      boolean charged = bytes >= LARGE_RESPONSE_BYTES && isCall();
+      boolean charged = bytes >= LARGE_BYTES && isCall();
       boolean fits = !charged || budget.largeResponses().tryAcquire(bytes);
       responseBytes = charged && fits ? bytes : 0;
       response = fits ? given : NO_ROOM;
@@ -142,8 +145,10 @@ final class OpenRequest {
   void release() {
     dropBody();
     budget.requests().release(requestBytes);
+    budget.largeBodies().release(largeBodyBytes);
     budget.largeResponses().release(responseBytes);
     requestBytes = 0;
+    largeBodyBytes = 0;
     responseBytes = 0;
   }
 

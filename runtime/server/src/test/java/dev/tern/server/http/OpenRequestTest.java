@@ -12,11 +12,17 @@ import org.junit.jupiter.api.Test;
 
 class OpenRequestTest {
   private final HttpMemoryBudget budget =
-      new HttpMemoryBudget(new Semaphore(3000), new Semaphore(100_000));
+      new HttpMemoryBudget(new Semaphore(3000), new Semaphore(100_000), new Semaphore(100_000));
 
   private OpenRequest open(String path) {
     return new OpenRequest(
         new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, path), budget);
+  }
+
+  private OpenRequest withBody(int bytes) {
+    OpenRequest exchange = open("/any");
+    exchange.append(Unpooled.wrappedBuffer(new byte[bytes]));
+    return exchange;
   }
 
   private static int code(OpenRequest exchange) {
@@ -38,6 +44,17 @@ class OpenRequestTest {
     assertThat(open("/healthz").answered()).isFalse();
     first.release();
     assertThat(open("/v1/receipts/r").answered()).isFalse();
+  }
+
+  @Test
+  void largeBodiesKeepOutOnlyOtherLargeOnes() {
+    OpenRequest first = withBody(90_000);
+
+    assertThat(first.complete()).isTrue();
+    assertThat(withBody(90_000).complete()).isFalse();
+    assertThat(withBody(2000).complete()).isTrue();
+    first.release();
+    assertThat(withBody(90_000).complete()).isTrue();
   }
 
   @Test
