@@ -23,8 +23,9 @@ final class FrameWriter {
 
   static final int LARGEST_FRAME_BYTES = FULL_FRAME_BYTES + Integer.BYTES + Limits.MESSAGE_BYTES;
 
-  /** A buffer that grew past this is let go once it is empty. */
-  static final int KEPT_BUFFER_BYTES = 2 << 20;
+  /** A buffer that grew past this is let go once it is empty. Each peer has two. */
+  static final int KEPT_BUFFER_BYTES =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 1024, FULL_FRAME_BYTES, 2 << 20);
 
   private final CRC32C checksum = new CRC32C();
   private Output out = new Output();

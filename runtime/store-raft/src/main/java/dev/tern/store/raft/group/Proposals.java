@@ -18,7 +18,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The entries that a leader has taken on. Each is answered once, whatever becomes of JRaft. */
 final class Proposals {
-  static final long MAX_PENDING_BYTES = 2L * Replica.MAX_ENTRY_BYTES;
+  /** One entry of any size is taken beyond this. */
+  static final long MAX_PENDING_BYTES =
+      Math.min(Runtime.getRuntime().maxMemory() / 16, 2L * Replica.MAX_ENTRY_BYTES);
+
   private static final int MAX_PENDING = RaftEngine.QUEUE_SLOTS / 2;
 
   private final Loop loop;
@@ -35,7 +38,7 @@ final class Proposals {
   }
 
   void add(byte[] entry, long term, Consumer<ReplicaResult> callback) {
-    if (pending.size() == MAX_PENDING || pendingBytes + entry.length > MAX_PENDING_BYTES) {
+    if (pending.size() == MAX_PENDING || pendingBytes > MAX_PENDING_BYTES) {
       ReplicaResult refusal =
           new ReplicaResult.Refused("the group is overloaded; try again later", leader.get());
       loop.execute(() -> callback.accept(refusal));

@@ -78,7 +78,8 @@ final class RaftEngine {
     options.setMaxByteCountPerRpc(RaftRpcServer.SNAPSHOT_CHUNK_BYTES);
     options.setDisruptorBufferSize(QUEUE_SLOTS);
     options.setMaxAppendBufferSize(32 << 20);
-    options.setMaxLogsInMemoryBytes(2 * Proposals.MAX_PENDING_BYTES);
+    // Above all that a leader leaves uncommitted, or a follower could not take what commits that.
+    options.setMaxLogsInMemoryBytes(Proposals.MAX_PENDING_BYTES + Replica.MAX_ENTRY_BYTES);
     // A window of 10 MiB in a region fits the transport's queue; distant members need a wider one.
     options.setMaxBodySize(AppendWindow.BODY_BYTES);
     options.setMaxReplicatorInflightMsgs(Math.clamp(context.timeoutMs() / 10, 40, 100));
