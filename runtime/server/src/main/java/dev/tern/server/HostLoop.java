@@ -9,6 +9,7 @@ import dev.tern.core.host.HostSettings;
 import dev.tern.core.schema.Catalog;
 import dev.tern.core.store.Store;
 import dev.tern.server.config.NodeConfig;
+import dev.tern.server.guard.HeapPressure;
 import dev.tern.server.http.Gateway;
 import dev.tern.server.sight.MetricsHistory;
 import dev.tern.server.sight.SpanSender;
@@ -72,6 +73,8 @@ record HostLoop(
     stores.expectRegions(() -> membership.topology().regions().size());
     HostSettings settings =
         HostSettings.defaults(config.host().memoryBytes() / config.host().loops())
+            .withWorkBytes(
+                config.host().workBytes(Runtime.getRuntime().maxMemory()) / config.host().loops())
             .withCommitIntervalsNanos(
                 config.host().commitIntervalNanos(), config.host().longIntervalNanos())
             .withRunLimitMs(config.host().runLimitMs())
@@ -79,6 +82,7 @@ record HostLoop(
             .withLeaveS(config.host().leaveS());
     Host host = new Host(loop, loop, store, stores.directory(), membership, catalog, settings);
     host.awaitReplicas(caughtUp);
+    HeapPressure.watch(loop, bytes -> host.giveUpMemory(bytes / config.host().loops()));
     host.quarantine().setBuildDigest(build.digest());
     // A host that cannot reach the store must not be given shards.
     Runnable start =

@@ -1,5 +1,6 @@
 package dev.tern.transport;
 
+import com.sun.management.ThreadMXBean;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
 import dev.tern.core.SecretRandom;
@@ -15,6 +16,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.DefaultChannelPromise;
 import io.netty.channel.EventLoop;
+import java.lang.management.ManagementFactory;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -160,6 +162,11 @@ public final class Endpoint implements Loop, NodeNetwork, AutoCloseable {
   @Override
   public double busyShare() {
     return busy.lastShare();
+  }
+
+  @Override
+  public long allocatedBytes() {
+    return Threads.BEAN.getCurrentThreadAllocatedBytes();
   }
 
   @Override
@@ -401,6 +408,11 @@ public final class Endpoint implements Loop, NodeNetwork, AutoCloseable {
     answers.turnEnded();
     far.turnEnded();
     farAndPatient.turnEnded();
+  }
+
+  /** Apart, so that a client does not load the JVM's management classes. */
+  private static final class Threads {
+    static final ThreadMXBean BEAN = (ThreadMXBean) ManagementFactory.getThreadMXBean();
   }
 
   private void runGuarded(Runnable task) {

@@ -236,6 +236,11 @@ public abstract class Activation implements PendingWork.Chore {
     return !damaged() && (deferred == null || deferred.size() < MAX_DEFERRED);
   }
 
+  /** Whether a turn is under way, or a callback is awaited. */
+  protected final boolean inUse() {
+    return pins > 0;
+  }
+
   protected final boolean damaged() {
     return phase == Phase.DAMAGED;
   }

@@ -13,6 +13,7 @@ import dev.tern.core.store.Commit;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -174,8 +175,10 @@ public final class Activations<A extends Activation> {
     return active.values();
   }
 
-  public Collection<ActorId> activeIds() {
-    return active.values().stream().map(Activation::id).toList();
+  /** Those that are not at rest: the active and the dormant. */
+  public Collection<ActorId> busyIds() {
+    return Stream.concat(active.values().stream().map(Activation::id), dormant.keySet().stream())
+        .toList();
   }
 
   public int restingCount() {

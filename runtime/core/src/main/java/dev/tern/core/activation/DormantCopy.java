@@ -4,8 +4,9 @@ import dev.tern.api.spi.ActorType;
 import dev.tern.core.ActorId;
 import dev.tern.core.shard.CopyMemory;
 import dev.tern.core.shard.Shard;
+import dev.tern.core.shard.StoreKeys;
 
-/** What stays in memory of a copy whose unfinished business is all in the store. */
+/** What stays in memory of a copy or sequencer whose unfinished business is all in the store. */
 final class DormantCopy implements CopyMemory.Sleeper {
   private static final int OVERHEAD_BYTES = 200;
 
@@ -60,7 +61,15 @@ final class DormantCopy implements CopyMemory.Sleeper {
   @Override
   public void wake() {
     wokenAtMs = among.shard().host().loop().millis();
-    among.shard().run(this::load);
+    if (among.role() == StoreKeys.Role.COPY) {
+      among.shard().run(this::load);
+    } else {
+      among
+          .shard()
+          .host()
+          .sequencerWakes()
+          .add(among.shard(), it -> among.activate(type, id).submit(it, () -> {}));
+    }
   }
 
   @Override

@@ -1,7 +1,7 @@
 package dev.tern.core.activation;
 
 /**
- * The terms on which a copy leaves memory with unfinished business.
+ * The terms on which a copy or sequencer leaves memory with unfinished business.
  *
  * @param region that must be within reach before it is worth waking, or 0
  * @param untilMs before which only a call or a message wakes it

@@ -3,31 +3,48 @@ package dev.tern.core.budget;
 import dev.tern.core.Check;
 import org.jspecify.annotations.Nullable;
 
-/** A bound on the bytes of one kind that a host holds. */
+/**
+ * A bound on the bytes of one kind that a host holds. Nothing is ever declined here: a holder asks
+ * first, so the largest item passes a budget of any size, and overdraws it once.
+ */
 public final class ByteBudget {
-  private final long limitBytes;
+  private final long assuredBytes;
+  private final long mostBytes;
+  private final int weight;
   private final @Nullable ByteBudget whole;
   private long usedBytes;
 
   public ByteBudget(long limitBytes) {
-    this(limitBytes, null);
+    this(limitBytes, limitBytes, 1, null);
   }
 
-  private ByteBudget(long limitBytes, @Nullable ByteBudget whole) {
-    this.limitBytes = limitBytes;
+  private ByteBudget(long assuredBytes, long mostBytes, int weight, @Nullable ByteBudget whole) {
+    this.assuredBytes = Math.min(assuredBytes, mostBytes);
+    this.mostBytes = mostBytes;
+    this.weight = weight;
     this.whole = whole;
   }
 
   /** A budget with a limit of its own, whose bytes count in this one too. */
-  public ByteBudget part(long partLimitBytes) {
-    return new ByteBudget(partLimitBytes, this);
+  public ByteBudget part(long limitBytes) {
+    return new ByteBudget(limitBytes, limitBytes, 1, this);
+  }
+
+  /**
+   * A part whose limit is what the other parts leave of this budget, between two bounds.
+   *
+   * @param assured how much of this budget it may take even when that is exceeded
+   * @param times how often each of its bytes is held, and so counts here
+   */
+  ByteBudget share(long assured, long most, int times) {
+    return new ByteBudget(assured / times, most, times, this);
   }
 
   /** Takes bytes, or with a negative count gives them back. */
   public void take(long bytes) {
     long left = usedBytes + bytes;
     if (whole != null) {
-      whole.take(Math.max(0, left) - usedBytes);
+      whole.take(weight * (Math.max(0, left) - usedBytes));
     }
     // The count is mended first, so that one mistake does not fail every later turn of the host.
     usedBytes = Math.max(0, left);
@@ -35,20 +52,30 @@ public final class ByteBudget {
   }
 
   public boolean exceeded() {
-    return usedBytes > limitBytes;
+    return usedBytes > assuredBytes && usedBytes > limitBytes();
   }
 
   /** Whether work that can wait should, so that there is room for work that cannot. */
   public boolean halfUsed() {
-    return usedBytes > limitBytes / 2;
+    return usedBytes > assuredBytes / 2 && usedBytes > limitBytes() / 2;
   }
 
   public long excessBytes() {
-    return Math.max(0, usedBytes - limitBytes);
+    return Math.max(0, usedBytes - limitBytes());
   }
 
+  /** The limit as of now. That of a share moves with what the others hold. */
   public long limitBytes() {
-    return limitBytes;
+    if (whole == null || assuredBytes == mostBytes) {
+      return mostBytes;
+    }
+    long freeBytes = whole.limitBytes() - whole.usedBytes;
+    return Math.clamp(usedBytes + Math.floorDiv(freeBytes, weight), assuredBytes, mostBytes);
+  }
+
+  /** The limit while nothing else is held. */
+  public long mostBytes() {
+    return mostBytes;
   }
 
   public long usedBytes() {

@@ -163,7 +163,7 @@ public final class ConfirmedKeys {
   /** A shard that is within its share keeps its keys, however many a busy one has. */
   private void makeRoom() {
     ByteBudget budget = shard.host().budgets().keyFilters();
-    long mostBytes = budget.limitBytes() / BUDGET_PARTS;
+    long mostBytes = budget.mostBytes() / BUDGET_PARTS;
     while (pages.size() > 1
         && budget.usedBytes() > mostBytes
         && memory.takenBytes() > mostBytes / Limits.SHARDS) {

@@ -2,6 +2,7 @@ package dev.tern.core.copy;
 
 import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.ActorType;
+import dev.tern.api.spi.Answer;
 import dev.tern.core.ActorId;
 import dev.tern.core.Check;
 import dev.tern.core.activation.Activation;
@@ -222,6 +223,10 @@ public final class Copy extends Activation {
   }
 
   private void call(CallAttempt attempt) {
+    if (footprint.refusalToWait(prefix.state().length) instanceof Answer refusal) {
+      attempt.answer(refusal);
+      return;
+    }
     footprint.called();
     use.note();
     if (use.mustBeSaved() && subscription.current()) {

@@ -80,6 +80,20 @@ final class CopyMemoryUsage {
     memory.loaded(chargedBytes);
   }
 
+  /**
+   * Null if a copy that was about to rest has room to wait for its sequencer. Its size was unknown
+   * when its call was let in.
+   */
+  Answer.@Nullable Refused refusalToWait(long imageBytes) {
+    return chargedBytes == 0 && imageBytes > COPY_BYTES && wouldAsk()
+        ? memory.refusalToWait()
+        : null;
+  }
+
+  private boolean wouldAsk() {
+    return !subscription.current() || (subscription.staleMs() > 0 && subscription.reachable());
+  }
+
   /** Null if there is room for another update; otherwise the refusal. */
   Answer.@Nullable Refused refusal() {
     // The usual case, which need not look at the link or the clock.

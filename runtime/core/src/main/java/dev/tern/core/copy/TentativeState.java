@@ -2,6 +2,7 @@ package dev.tern.core.copy;
 
 import dev.tern.api.spi.Answer;
 import dev.tern.core.Limits;
+import dev.tern.core.port.Loop;
 import dev.tern.core.state.LiveState;
 import dev.tern.core.state.RecordedUpdate;
 import dev.tern.core.state.RecordedUpdates;
@@ -38,6 +39,16 @@ final class TentativeState {
   /** The checkpoint, and the objects that it decodes to. */
   private static final int HEAP_BYTES_A_STATE_BYTE = 3;
 
+  /**
+   * A small update may make a large state, which only a checkpoint shows. So one is taken once
+   * updates have allocated this much more than twice the state. Beyond the first few they are not
+   * measured: a copy with many is one of few, and takes checkpoints often enough.
+   */
+  private static final int UNWEIGHED_BYTES = 8 << 10;
+
+  private static final int MEASURED_UPDATES = 16;
+
+  private final Loop loop;
   private final LiveState state;
   private final long baseVersion;
   private final long basePosition;
@@ -48,6 +59,7 @@ final class TentativeState {
 
   private long heldBytes;
   private long redoNanos;
+  private long allocatedBytes;
 
   /** How many of those updates there were when a checkpoint last failed, or 0. */
   private int failedAt;
@@ -57,12 +69,13 @@ final class TentativeState {
    */
   private boolean keepsHalves;
 
-  TentativeState(LiveState prefix, long basePosition) {
-    this(prefix, prefix.version(), basePosition);
+  TentativeState(Loop loop, LiveState prefix, long basePosition) {
+    this(loop, prefix, prefix.version(), basePosition);
   }
 
   /** For a state that has tentative updates already. */
-  TentativeState(LiveState state, long baseVersion, long basePosition) {
+  TentativeState(Loop loop, LiveState state, long baseVersion, long basePosition) {
+    this.loop = loop;
     this.state = state;
     this.baseVersion = baseVersion;
     this.basePosition = basePosition;
@@ -86,7 +99,13 @@ final class TentativeState {
   Answer apply(RecordedUpdate update, RecordedUpdates source, int index) {
     updates++;
     heldBytes += UPDATE_OVERHEAD_BYTES + update.argumentsLength() + update.player().length();
-    return state.apply(update, source, index);
+    if (updates > MEASURED_UPDATES) {
+      return state.apply(update, source, index);
+    }
+    long beforeBytes = loop.allocatedBytes();
+    Answer answer = state.apply(update, source, index);
+    allocatedBytes += loop.allocatedBytes() - beforeBytes;
+    return answer;
   }
 
   /** Notes how long updates ran. */
@@ -125,7 +144,9 @@ final class TentativeState {
   }
 
   long weightBytes() {
-    return (long) HEAP_BYTES_A_STATE_BYTE * state.checkpointBytes() + heldBytes;
+    return (long) HEAP_BYTES_A_STATE_BYTE * state.checkpointBytes()
+        + heldBytes
+        + (failedAt == 0 ? 0 : allocatedBytes);
   }
 
   private boolean overfull(int times) {
@@ -139,6 +160,7 @@ final class TentativeState {
       updates = 0;
       heldBytes = 0;
       redoNanos = 0;
+      allocatedBytes = 0;
     }
     failedAt = updates;
   }
@@ -148,6 +170,7 @@ final class TentativeState {
     return updates > 2L * failedAt
         && (updates > LEAST_UPDATES + stateBytes / STATE_BYTES_AN_UPDATE
             || heldBytes > Math.max(LEAST_HELD_BYTES, stateBytes / 2)
+            || allocatedBytes > UNWEIGHED_BYTES + 2L * stateBytes + 2 * heldBytes
             || redoNanos > LEAST_REDO_NANOS + (long) REDO_NANOS_A_STATE_BYTE * stateBytes);
   }
 }

@@ -372,7 +372,9 @@ final class TentativeView implements RebaseRunner.Listener {
     }
     long position = snapshot == null ? journal.contained() : snapshot.position();
     TentativeState draft =
-        snapshot == null ? new TentativeState(prefix.get(), position) : snapshot.state().get();
+        snapshot == null
+            ? new TentativeState(loop, prefix.get(), position)
+            : snapshot.state().get();
     Rebase next = new Rebase(loop, journal, draft, position, givenUp(), repeatsIn(draft));
     running = new RebaseRunner(shard, activation, journal, next, !checkpointStopped, this);
     return running;

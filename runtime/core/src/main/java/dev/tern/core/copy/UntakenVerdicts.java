@@ -57,7 +57,7 @@ record UntakenVerdicts(Shard shard, ActorId actor, int region) {
 
   static boolean haveRoom(Shard shard) {
     ByteBudget filters = shard.host().budgets().keyFilters();
-    return filters.usedBytes() <= filters.limitBytes() / BUDGET_DIVISOR && !shard.batchFull();
+    return filters.usedBytes() <= filters.mostBytes() / BUDGET_DIVISOR && !shard.batchFull();
   }
 
   /** Adds one client's runs to the open batch, if there is room. */

@@ -48,7 +48,10 @@ record ViewSnapshot(
 
   TentativeState instantiate(HostContext host, ActorType<?> type, ActorId id) {
     return new TentativeState(
-        host.instantiate(type, id, state, version), basis.version(), basis.contained());
+        host.loop(),
+        host.instantiate(type, id, state, version),
+        basis.version(),
+        basis.contained());
   }
 
   byte[] toBytes() {

@@ -122,7 +122,8 @@ public final class ActorEffects {
     this.mailbag = new OutgoingLetters(post, id, activation, seat, dead, this::want);
     this.letterbox = new IncomingLetters(shard, type);
     this.turns = new LetterRunner(shard, id, seat);
-    this.room = new TimerRoom(shard.host().ticking(), activation, isHosted ? type : null, seat);
+    this.room =
+        new TimerRoom(shard.host().budgets().ticking(), activation, isHosted ? type : null, seat);
     this.waiting = new WaitingRoom(shard.host(), activation, room::weigh, mailbag::triedAll);
     this.agenda = new Reminders(post, id, room, this::remindersAreDue);
     this.expiry = new ActorExpiry(shard, type, id, agenda);
@@ -506,7 +507,7 @@ public final class ActorEffects {
     }
     wanted = false;
     EffectTimeSlice time = shard.host().effectsTime();
-    if (shard.batchFull() || time.spent() || shard.host().slowCalls().turnIsSpent()) {
+    if (shard.backlog() != null || time.spent() || shard.host().slowCalls().turnIsSpent()) {
       shard.afterCommit(activation.pinned(this::want));
       return;
     }

@@ -77,6 +77,7 @@ public final class Host implements ShardHost {
   private final HostDispatcher door;
   private final EvacuationPacer exodus;
   private final HeadroomGauge strain;
+  private final HeapRelief relief;
   private final NameRefills refills = new NameRefills();
 
   public Host(
@@ -90,9 +91,10 @@ public final class Host implements ShardHost {
     this.catalog = catalog;
     exodus = new EvacuationPacer(loop, 1000 * settings.leaveS());
     long memory = settings.memoryBytes();
-    HostBudgets budgets = HostBudgets.of(memory);
+    HostBudgets budgets = HostBudgets.of(memory, settings.workBytes());
     HostStats stats = new HostStats();
-    HostStandby standby = new HostStandby(loop, store, directory, cluster, catalog);
+    HostStandby standby =
+        new HostStandby(loop, store, directory, cluster, catalog, budgets.awaitingStandby());
     NeedsNetwork withNeeds = new NeedsNetwork(network, store, standby.gate());
     RegionLinks links = new RegionLinks(loop, cluster, standby.gate(), this::receiveOwn);
     PendingWork chores =
@@ -123,17 +125,19 @@ public final class Host implements ShardHost {
             new ActorFailures(loop::wallMs),
             quarantine,
             new UnjournaledKeys(loop, network, cluster),
-            new JournalMirror(loop, withNeeds, cluster, budgets.mirroredBytes()),
-            new IdleActorArena(memory * 3 / 4),
+            new JournalMirror(loop, withNeeds, cluster, budgets),
+            new IdleActorArena(budgets.mostIdleBytes()),
             budgets,
-            new CopyMemory(loop, chores, memory / 4),
+            new CopyMemory(loop, chores, budgets),
             new WakePacer(loop, budgets.waking(), memory / 2),
             new WakePacer(loop, budgets.retrying(), memory / 2),
+            new WakePacer(loop, budgets.sequencers(), memory / 2),
             new Output(4096),
             settings.leaseMs(),
             settings.thresholds());
     meters = new CallMeters(loop);
     strain = new HeadroomGauge(loop, stats);
+    relief = new HeapRelief(loop, budgets);
     callers =
         new HostCallers(
             new Caller(loop, network, cluster, CallerSettings.withinHost()),
@@ -171,6 +175,17 @@ public final class Host implements ShardHost {
   /** Asks for no shard that has another owner until the node's replicas have caught up. */
   public void awaitReplicas(BooleanSupplier caughtUp) {
     strain.await(caughtUp);
+  }
+
+  /** Holds so much less for a while, because the heap has been measured to be too full. */
+  public void giveUpMemory(long bytes) {
+    relief.add(bytes);
+    slots.makeRoom();
+  }
+
+  /** All that the host counts against its budgets, which is all but its idle actors. */
+  public long workBytes() {
+    return context.budgets().pool().usedBytes();
   }
 
   /** Makes calls from this loop, to any actor. */
@@ -315,7 +330,7 @@ public final class Host implements ShardHost {
 
   @Override
   public boolean serves(int shard) {
-    return slots.serving(shard) instanceof OpenShard openShard && openShard.ready();
+    return slots.ready(shard);
   }
 
   @Override

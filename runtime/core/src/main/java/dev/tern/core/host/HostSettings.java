@@ -6,6 +6,7 @@ import dev.tern.core.shard.HostThresholds;
  * How one host spends memory and time.
  *
  * @param memoryBytes for actors and queues; the heap needs about as much again for garbage
+ * @param workBytes the most that all but idle actors may hold. They take it from the idle actors.
  * @param commitIntervalNanos under load, the time between two commits to a store group. A longer
  *     one saves CPU under load, and adds half its length to the average call.
  * @param longIntervalNanos takes its place while calls keep coming and commits are prompt
@@ -16,6 +17,7 @@ import dev.tern.core.shard.HostThresholds;
  */
 public record HostSettings(
     long memoryBytes,
+    long workBytes,
     long commitIntervalNanos,
     long longIntervalNanos,
     long idleS,
@@ -25,9 +27,19 @@ public record HostSettings(
   /** A loop that is held for longer than this may lose its shards. */
   private static final long SAFE_RUN_MS = 550;
 
+  /** Unless a heap sets the bound, even a host with no room for idle actors can work. */
+  private static final long AMPLE_WORK_BYTES = 256 << 20;
+
   public static HostSettings defaults(long memoryBytes) {
     return new HostSettings(
-        memoryBytes, 4_000_000, 8_000_000, 30 * 60, 0, 30, HostThresholds.DEFAULTS);
+        memoryBytes,
+        Math.max(memoryBytes, AMPLE_WORK_BYTES),
+        4_000_000,
+        8_000_000,
+        30 * 60,
+        0,
+        30,
+        HostThresholds.DEFAULTS);
   }
 
   public HostSettings withCommitIntervalNanos(long nanos) {
@@ -35,22 +47,56 @@ public record HostSettings(
   }
 
   public HostSettings withCommitIntervalsNanos(long nanos, long longNanos) {
-    return new HostSettings(memoryBytes, nanos, longNanos, idleS, leaseMs, leaveS, thresholds);
+    return new HostSettings(
+        memoryBytes, workBytes, nanos, longNanos, idleS, leaseMs, leaveS, thresholds);
+  }
+
+  public HostSettings withWorkBytes(long bytes) {
+    return new HostSettings(
+        memoryBytes,
+        bytes,
+        commitIntervalNanos,
+        longIntervalNanos,
+        idleS,
+        leaseMs,
+        leaveS,
+        thresholds);
   }
 
   public HostSettings withIdleS(long seconds) {
     return new HostSettings(
-        memoryBytes, commitIntervalNanos, longIntervalNanos, seconds, leaseMs, leaveS, thresholds);
+        memoryBytes,
+        workBytes,
+        commitIntervalNanos,
+        longIntervalNanos,
+        seconds,
+        leaseMs,
+        leaveS,
+        thresholds);
   }
 
   public HostSettings withLeaseMs(long ms) {
     return new HostSettings(
-        memoryBytes, commitIntervalNanos, longIntervalNanos, idleS, ms, leaveS, thresholds);
+        memoryBytes,
+        workBytes,
+        commitIntervalNanos,
+        longIntervalNanos,
+        idleS,
+        ms,
+        leaveS,
+        thresholds);
   }
 
   public HostSettings withLeaveS(long seconds) {
     return new HostSettings(
-        memoryBytes, commitIntervalNanos, longIntervalNanos, idleS, leaseMs, seconds, thresholds);
+        memoryBytes,
+        workBytes,
+        commitIntervalNanos,
+        longIntervalNanos,
+        idleS,
+        leaseMs,
+        seconds,
+        thresholds);
   }
 
   /**
@@ -63,6 +109,13 @@ public record HostSettings(
 
   public HostSettings withThresholds(HostThresholds sizes) {
     return new HostSettings(
-        memoryBytes, commitIntervalNanos, longIntervalNanos, idleS, leaseMs, leaveS, sizes);
+        memoryBytes,
+        workBytes,
+        commitIntervalNanos,
+        longIntervalNanos,
+        idleS,
+        leaseMs,
+        leaveS,
+        sizes);
   }
 }

@@ -163,11 +163,7 @@ final class HostedShards {
   }
 
   private boolean crowded() {
-    return context.resting().usedBytes()
-            + Math.min(context.keyFilters().usedBytes(), context.keyFilters().limitBytes())
-            + context.copyMemory().claimedBytes()
-            + context.work().excessBytes()
-        > context.resting().limitBytes();
+    return context.resting().usedBytes() > context.budgets().idleBytes();
   }
 
   void startTidying() {

@@ -142,7 +142,7 @@ final class OpenShard {
   }
 
   private List<ActorId> mayOwePushes(int region) {
-    return ownership.homes().activeIds().stream().filter(it -> !isInStep(it, region)).toList();
+    return ownership.homes().busyIds().stream().filter(it -> !isInStep(it, region)).toList();
   }
 
   private boolean isInStep(ActorId actor, int region) {
@@ -358,7 +358,7 @@ final class OpenShard {
     return (active == null || active.takesTurns())
         && shard.storeTrouble() == null
         && troubleWaking(track.actor()) == null
-        && !shard.host().tracking().exceeded();
+        && !shard.host().budgets().tracking().exceeded();
   }
 
   private @Nullable Answer troubleWaking(ActorId copy) {
@@ -413,6 +413,10 @@ final class OpenShard {
     if (message instanceof ShardMessage.ToCopy news) {
       if (copies.staysDormant(news.actor(), from)) {
         shard.missedPushes().dropPush();
+      } else if (!CopyRefusals.makeRoomFor(shard, from, news)) {
+        if (copies.active(news.actor()) == null) {
+          shard.missedPushes().dropPush();
+        }
       } else if (!shard.batchFull()) {
         passToCopy(news);
       }
@@ -500,7 +504,7 @@ final class OpenShard {
   }
 
   void discard() {
-    ownership.homes().discard();
+    ownership.discard();
     copies.discard();
     pages.discard();
     confirmedKeys.discard();

@@ -1,5 +1,6 @@
 package dev.tern.core.mirror;
 
+import dev.tern.core.budget.ByteBudget;
 import dev.tern.core.mirror.MirrorMessage.BatchId;
 import dev.tern.core.mirror.MirrorMessage.Part;
 import dev.tern.core.port.Loop;
@@ -31,16 +32,15 @@ final class HeldTails {
   }
 
   private final Loop loop;
-  private final long mostBytes;
+  private final ByteBudget budget;
   private final IntPredicate lasting;
   private final Int2ObjectLinkedOpenHashMap<Tail> byShard = new Int2ObjectLinkedOpenHashMap<>(0);
-  private long bytes;
 
   /** The tails of the shards that are {@code lasting} do not expire. */
-  HeldTails(Loop loop, long mostBytes, IntPredicate lasting) {
+  HeldTails(Loop loop, ByteBudget budget, IntPredicate lasting) {
     this.lasting = lasting;
     this.loop = loop;
-    this.mostBytes = mostBytes;
+    this.budget = budget;
   }
 
   /** Returns false if there is no room, or if the shard's successor would not get the part. */
@@ -56,7 +56,7 @@ final class HeldTails {
       tail.latestEpoch = epoch;
     }
     tail.heardAtMs = loop.millis();
-    if (bytes > mostBytes || tail.bytes > MOST_BYTES_A_SHARD) {
+    if (budget.exceeded() || tail.bytes > MOST_BYTES_A_SHARD) {
       return false;
     }
     tail.parts.add(part);
@@ -113,7 +113,7 @@ final class HeldTails {
 
   private void weigh(Tail tail, long moreBytes) {
     tail.bytes += moreBytes;
-    bytes += moreBytes;
+    budget.take(moreBytes);
   }
 
   private static long weightOf(Part part) {

@@ -1,6 +1,7 @@
 package dev.tern.core.mirror;
 
 import dev.tern.core.ActorId;
+import dev.tern.core.budget.HostBudgets;
 import dev.tern.core.cluster.Cluster;
 import dev.tern.core.mirror.MirrorMessage.BatchId;
 import dev.tern.core.mirror.MirrorMessage.Fetch;
@@ -77,7 +78,7 @@ public final class JournalMirror {
   private final Cluster cluster;
   private final HeldTails forOthers;
   private final HeldTails own;
-  private final ShownStates shown = new ShownStates();
+  private final ShownStates shown;
   private final TailHolders holders;
   private final TailFetches fetches;
   private final TailReleases releases;
@@ -99,13 +100,13 @@ public final class JournalMirror {
   private long lastHeldTicket;
   private long silentUntilMs = Long.MIN_VALUE;
 
-  /** {@code mostHeldBytes} bounds what this host holds for others, and what it holds for itself. */
-  public JournalMirror(Loop loop, Network network, Cluster cluster, long mostHeldBytes) {
+  public JournalMirror(Loop loop, Network network, Cluster cluster, HostBudgets budgets) {
     this.loop = loop;
     this.network = network;
     this.cluster = cluster;
-    this.forOthers = new HeldTails(loop, mostHeldBytes, _ -> false);
-    this.own = new HeldTails(loop, mostHeldBytes, ownedThroughout::get);
+    this.forOthers = new HeldTails(loop, budgets.neighboursTails(), _ -> false);
+    this.own = new HeldTails(loop, budgets.ownTails(), ownedThroughout::get);
+    this.shown = new ShownStates(budgets.shownStates());
     this.holders = new TailHolders(loop, cluster);
     this.fetches = new TailFetches(loop, network, holders);
     this.releases = new TailReleases(loop, this::owns, this::release);

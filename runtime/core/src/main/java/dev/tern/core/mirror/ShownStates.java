@@ -1,6 +1,7 @@
 package dev.tern.core.mirror;
 
 import dev.tern.core.ActorId;
+import dev.tern.core.budget.ByteBudget;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -12,8 +13,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Of each actor, the latest {@link ShownState} that a host knows of, until it is saved. */
 final class ShownStates {
-  /** Beyond this, only the versions of the oldest are kept. All must fit a message, with a tail. */
-  private static final long MOST_STATE_BYTES = 24 << 20;
 
   /** Beyond this, not counting states, a shard's newest takes the place of its oldest. */
   private static final long MOST_BYTES = 8 << 20;
@@ -24,7 +23,13 @@ final class ShownStates {
       new Int2ObjectOpenHashMap<>(0);
   private final SequencedSet<ActorId> withState = new LinkedHashSet<>(0);
   private long bytes;
-  private long stateBytes;
+
+  /** Beyond this, only the versions of the oldest are kept. */
+  private final ByteBudget states;
+
+  ShownStates(ByteBudget states) {
+    this.states = states;
+  }
 
   @Nullable ShownState of(ActorId actor) {
     return !byShard.isEmpty()
@@ -49,17 +54,17 @@ final class ShownStates {
         byShard.computeIfAbsent(shown.actor().shard(), _ -> new LinkedHashMap<>(2));
     ofShard.put(shown.actor(), shown);
     bytes += weightOf(shown);
-    stateBytes += shown.stateBytes();
+    states.take(shown.stateBytes());
     if (shown.stateBytes() > 0) {
       withState.add(shown.actor());
     }
     if (bytes > MOST_BYTES && ofShard.size() > 1) {
       saved(ofShard.firstEntry().getValue());
     }
-    while (stateBytes > MOST_STATE_BYTES) {
+    while (states.exceeded()) {
       ShownState oldest = Objects.requireNonNull(of(withState.removeFirst()));
       byShard.get(oldest.actor().shard()).put(oldest.actor(), oldest.withoutState());
-      stateBytes -= oldest.stateBytes();
+      states.take(-oldest.stateBytes());
     }
   }
 
@@ -68,7 +73,7 @@ final class ShownStates {
     int shard = saved.actor().shard();
     if (of(saved.actor()) instanceof ShownState known && !isLater(known, saved)) {
       bytes -= weightOf(known);
-      stateBytes -= known.stateBytes();
+      states.take(-known.stateBytes());
       withState.remove(known.actor());
       byShard.get(shard).remove(saved.actor());
       if (byShard.get(shard).isEmpty()) {

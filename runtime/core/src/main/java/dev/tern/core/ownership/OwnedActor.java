@@ -308,6 +308,11 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
   }
 
   @Override
+  public boolean isRunning() {
+    return live != null;
+  }
+
+  @Override
   public void revert() {
     live = null;
   }
@@ -495,7 +500,7 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
   }
 
   boolean keepsCallsWaiting() {
-    return queued.stream().anyMatch(it -> !it.answered());
+    return !queued.isEmpty() && queued.stream().anyMatch(it -> !it.answered());
   }
 
   private void awaitEndOfHold(CallAttempt attempt) {
@@ -618,7 +623,9 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
   private void run(List<CallAttempt> attempts, ReplayingRunner passes) {
     boolean paused = shard.stoppedRuns().pauseMs(id, false) > 0;
     Answer refusal =
-        shard.batchFull() ? shard.backlog() : paused ? StopCause.REFUSAL : live().unreadable();
+        shard.backlog() instanceof Answer full
+            ? full
+            : paused ? StopCause.REFUSAL : live().unreadable();
     if (refusal != null) {
       decodingStopped();
       attempts.forEach(attempt -> attempt.answer(refusal));

@@ -47,6 +47,7 @@ public final class Ownership {
   private final CallForwarder forwarding;
   private final ShardClaims claims;
   private final PutAwayActors putAway;
+  private final PutOffMessages putOff;
   private final Long2ObjectOpenHashMap<LongConsumer> bequests = new Long2ObjectOpenHashMap<>(2);
 
   public Ownership(Shard shard, Catalog catalog, Tern caller, ResidentTasks tasks) {
@@ -59,6 +60,7 @@ public final class Ownership {
             StoreKeys.Role.HOME,
             (among, type, actor) -> new OwnershipRecord(this, among, type, actor));
     this.putAway = new PutAwayActors(shard, actor -> homes.activate(typeOf(actor), actor));
+    this.putOff = new PutOffMessages(shard, actor -> homes.activate(typeOf(actor), actor));
     this.claims = new ShardClaims(shard);
     this.transfers = new HandoverProtocol(shard);
     this.forwarding = new CallForwarder(shard, this, transfers);
@@ -130,9 +132,9 @@ public final class Ownership {
       case ShardMessage.Unborn it ->
           visitFor(from, it.actor(), home -> transfers.unborn(home, from));
       case ShardMessage.ToSequencer it ->
-          visitFor(from, it.actor(), home -> transfers.receive(home, from, it));
+          visitInTurn(from, it, home -> transfers.receive(home, from, it));
       case ShardMessage.Glance it ->
-          visitFor(from, it.actor(), home -> transfers.receive(home, from, it));
+          visitInTurn(from, it, home -> transfers.receive(home, from, it));
       case Release it when it.atCopy() ->
           shard
               .outcomes()
@@ -193,13 +195,27 @@ public final class Ownership {
 
   /** The same, on another region's word. That region may be lost by when the home has loaded. */
   private void visitFor(int from, ActorId actor, Consumer<OwnershipRecord> turn) {
-    visitAny(
-        actor,
-        home -> {
-          if (!shard.host().cluster().topology().lost(from)) {
-            turn.accept(home);
-          }
-        });
+    visitAny(actor, unlessLost(from, turn));
+  }
+
+  /** The same, once the host has memory for the actor's sequencer. */
+  private void visitInTurn(
+      int from, ShardMessage.AboutActor message, Consumer<OwnershipRecord> turn) {
+    visitAny(message.actor(), home -> putOff.receive(home, from, message, unlessLost(from, turn)));
+  }
+
+  private Consumer<OwnershipRecord> unlessLost(int from, Consumer<OwnershipRecord> turn) {
+    return home -> {
+      if (!shard.host().cluster().topology().lost(from)) {
+        turn.accept(home);
+      }
+    };
+  }
+
+  /** Gives back all memory, once the shard is closed. */
+  public void discard() {
+    homes.discard();
+    putOff.discard();
   }
 
   /** See {@link CallForwarder#followOwners}. */

@@ -9,6 +9,7 @@ import dev.tern.core.ActorId;
 import dev.tern.core.Check;
 import dev.tern.core.activation.Activation;
 import dev.tern.core.activation.Activations;
+import dev.tern.core.activation.WakeConditions;
 import dev.tern.core.data.ActorRow;
 import dev.tern.core.directory.Location;
 import dev.tern.core.directory.Topology;
@@ -448,12 +449,25 @@ public final class OwnershipRecord extends Activation {
 
   @Override
   protected boolean patient() {
-    return sequencer() != null && !(affairs() instanceof ActorEffects it && it.unfinished());
+    return sequencer() != null
+        && !host.budgets().sequencers().halfUsed()
+        && !(affairs() instanceof ActorEffects it && it.unfinished());
   }
 
   @Override
   protected boolean putAway() {
     return occupied() && !resident().keepsCallsWaiting() && ownership.putAway().take(this);
+  }
+
+  @Override
+  protected @Nullable WakeConditions dormancy(long nowMs) {
+    return sequencer() instanceof Sequencer it && !hasOtherBusiness() ? it.dormancy(nowMs) : null;
+  }
+
+  /** Whether a resident actor waits for anything but its copies. */
+  private boolean hasOtherBusiness() {
+    return resident().keepsCallsWaiting()
+        || (affairs() instanceof ActorEffects it && it.unfinished());
   }
 
   @Override
@@ -465,6 +479,9 @@ public final class OwnershipRecord extends Activation {
   protected void reweigh() {
     if (affairs() instanceof ActorEffects affairs) {
       affairs.releaseUnusedRoom();
+    }
+    if (sequencer() instanceof Sequencer sequencer) {
+      sequencer.reweigh(inUse());
     }
   }
 

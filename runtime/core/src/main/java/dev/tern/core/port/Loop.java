@@ -34,6 +34,14 @@ public interface Loop {
     return 0;
   }
 
+  /**
+   * A running count of the bytes that the calling thread has allocated, or 0 if that is not known.
+   * It decides only when a state is weighed.
+   */
+  default long allocatedBytes() {
+    return 0;
+  }
+
   RandomGenerator random();
 
   /** Runs the task once the messages now being read are handled. Any thread may call this. */

@@ -44,6 +44,7 @@ final class BatchExecution implements OffloadedOrdering.Outcome {
   private @Nullable VerdictPage page;
   private int runs;
   private long workedNanos;
+  private long allocatedBytes;
   private boolean spoiled;
   private boolean metUnknownMethod;
   private boolean lackedRoom;
@@ -93,6 +94,11 @@ final class BatchExecution implements OffloadedOrdering.Outcome {
     return workedNanos;
   }
 
+  /** No less than what the state has grown by. */
+  long allocatedBytes() {
+    return allocatedBytes;
+  }
+
   boolean begun() {
     return index >= 0;
   }
@@ -132,6 +138,7 @@ final class BatchExecution implements OffloadedOrdering.Outcome {
   long run(LiveState live, Loop loop, long mostNanos) {
     VerdictPage.Builder verdicts =
         filling != null ? filling : new VerdictPage.Builder(live.id(), from.region, batch);
+    long beforeBytes = loop.allocatedBytes();
     long beganNanos = loop.nanos();
     long spentNanos = 0;
     int stride = 1;
@@ -149,6 +156,7 @@ final class BatchExecution implements OffloadedOrdering.Outcome {
               : 1;
     }
     workedNanos += spentNanos;
+    allocatedBytes += loop.allocatedBytes() - beforeBytes;
     filling = more ? verdicts : null;
     if (!more) {
       page = verdicts.build();

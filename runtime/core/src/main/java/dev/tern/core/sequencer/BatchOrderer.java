@@ -62,6 +62,7 @@ final class BatchOrderer {
   private final CopyReplicator feed;
   private final UnsavedVerdicts verdicts;
   private final InboxBudget room;
+  private final SequencerMemory memory;
   private final Saver saver;
   private final KeyVerdicts sharedKeys;
   private final SuspectUpdates suspects;
@@ -109,6 +110,7 @@ final class BatchOrderer {
       CopyReplicator feed,
       UnsavedVerdicts verdicts,
       InboxBudget room,
+      SequencerMemory memory,
       Saver saver) {
     this.shard = shard;
     this.loop = shard.host().loop();
@@ -117,6 +119,7 @@ final class BatchOrderer {
     this.feed = feed;
     this.verdicts = verdicts;
     this.room = room;
+    this.memory = memory;
     this.saver = saver;
     this.sharedKeys = new KeyVerdicts(shard, seat, () -> activation.pinned(this::scheduleSlice));
     this.suspects = new SuspectUpdates(shard, activation.id());
@@ -136,6 +139,11 @@ final class BatchOrderer {
   /** Whether a checkpoint has been asked for, and is not yet saved. */
   boolean checkpointUnderWay() {
     return checkpointing || saving;
+  }
+
+  /** Whether anything waits to be ordered or saved. */
+  boolean hasWork() {
+    return isAhead() || checkpointUnderWay() || anyWaiting();
   }
 
   boolean saveIsDue() {
@@ -176,6 +184,13 @@ final class BatchOrderer {
     if (shard.host().sequencerStops().stopInTurn() || shard.host().slowCalls().turnIsSpent()) {
       scheduleSlice();
       return;
+    }
+    if (anyWaiting() && ordered.isEmpty() && (memory.mustWait() || storeIsBehind())) {
+      shard.afterCommit(pause());
+      return;
+    }
+    if (anyWaiting() && !seat.isRunning()) {
+      memory.decoding(seat.savedState().length);
     }
     if (anyWaiting() && seat.live().unwritable() != null) {
       takeBackIfStopped(null);
@@ -282,6 +297,9 @@ final class BatchOrderer {
       return false;
     }
     settle(next);
+    if (verdicts.mustGiveWay(next.from, next.verdictBytes())) {
+      shard.afterCommit(pause());
+    }
     return pauses == 0 && !(saving && standsStill);
   }
 
@@ -348,6 +366,7 @@ final class BatchOrderer {
 
   private void lend(OffloadedOrdering lent) {
     stint = lent;
+    memory.unheardOf(true);
     unpinStint = activation.pinned(() -> {});
     shard.host().stats().add(HostStats.Event.ORDERED_ASIDE);
     lent.start();
@@ -370,6 +389,7 @@ final class BatchOrderer {
   }
 
   private void collect() {
+    memory.unheardOf(false);
     while (stint instanceof OffloadedOrdering current) {
       if (shard.batchFull()) {
         shard.afterCommit(this::collect);
@@ -443,6 +463,7 @@ final class BatchOrderer {
 
   private void keep(BatchExecution done, UpdateBatch batch) {
     Check.that(!retired, "a sequencer gave verdicts after its actor was handed over");
+    memory.ordered(done.allocatedBytes(), orderedUpdates);
     sharedKeys.ordered(done.batch);
     sharedKeys.adopt(done.keys, done.from.region);
     verdicts.add(done.from, done.page(), done.runs());
@@ -530,6 +551,7 @@ final class BatchOrderer {
     sharedKeys.revert();
     ordered.reversed().forEach(each -> each.from().inbox.addFirst(each.batch()));
     clearOrdered();
+    memory.saved();
   }
 
   private void clearOrdered() {

@@ -5,6 +5,7 @@ import dev.tern.api.spi.Output;
 import dev.tern.core.Check;
 import dev.tern.core.link.Backoff;
 import dev.tern.core.link.ShardMessage.Push;
+import dev.tern.core.shard.WriteWindow;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;

@@ -5,6 +5,7 @@ import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
 import dev.tern.core.activation.Activation;
 import dev.tern.core.activation.SavePacer;
+import dev.tern.core.activation.WakeConditions;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.link.ConfirmedKey;
 import dev.tern.core.link.ShardMessage;
@@ -37,6 +38,12 @@ public final class CopyReplicator {
   private static final int LIGHT_BYTES = 64 << 10;
 
   private static final int SENT_BYTES_A_MS = 64 << 10;
+
+  /** Time for a push, and for its first repeat. */
+  private static final int STUCK_AFTER_MS = 3000;
+
+  /** For a sequencer that cannot tell when its wait will end. */
+  private static final int DORMANT_MS = 10_000;
 
   private final Shard shard;
   private final ActorId id;
@@ -152,6 +159,24 @@ public final class CopyReplicator {
       }
     }
     unmarkIfDone();
+  }
+
+  /**
+   * The terms on which to leave memory, if the copies that are behind will stay so for a while.
+   * Whoever wakes the sequencer {@linkplain #resume resumes} it, as the shard's next owner would.
+   */
+  @Nullable WakeConditions dormancy(long nowMs, long waitedMs) {
+    List<CopyProgress> behind =
+        followers.stream().filter(it -> it.behind(seat.savedVersion())).toList();
+    if (!marked || headerChanged || behind.isEmpty()) {
+      return null;
+    }
+    if (behind.stream().anyMatch(it -> shard.reaches(it.region))) {
+      return waitedMs > STUCK_AFTER_MS ? new WakeConditions(0, nowMs + DORMANT_MS, 0) : null;
+    }
+    return behind.size() == 1
+        ? new WakeConditions(behind.getFirst().region, nowMs, 0)
+        : new WakeConditions(0, nowMs + DORMANT_MS, 0);
   }
 
   /** Takes a region's answer to a {@link LinkProbe}. */

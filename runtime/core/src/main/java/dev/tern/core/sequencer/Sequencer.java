@@ -5,6 +5,7 @@ import dev.tern.core.CallId;
 import dev.tern.core.Check;
 import dev.tern.core.activation.Activation;
 import dev.tern.core.activation.SavePacer;
+import dev.tern.core.activation.WakeConditions;
 import dev.tern.core.directory.Location;
 import dev.tern.core.effects.DeliveryProgress;
 import dev.tern.core.link.ShardMessage;
@@ -26,6 +27,9 @@ public final class Sequencer {
   public interface Seat {
     /** The running state, which may be ahead of the saved one. */
     LiveState live();
+
+    /** Whether there is a running state, so that {@link #live} has none to make. */
+    boolean isRunning();
 
     /** Drops the running state, so that {@link #live} starts again from the saved one. */
     void revert();
@@ -69,6 +73,7 @@ public final class Sequencer {
   private final SavePacer pace;
   private final CopyReplicator feed;
   private final InboxBudget room;
+  private final SequencerMemory memory;
   private final UnsavedVerdicts verdicts;
   private final BatchOrderer orderer;
 
@@ -77,6 +82,10 @@ public final class Sequencer {
 
   private long pendingUpdates;
   private long checkpointAtMs;
+
+  /** When it last saved an update, or else woke. */
+  private long changedAtMs;
+
   private boolean staging;
   private boolean mayStage;
 
@@ -90,9 +99,11 @@ public final class Sequencer {
     this.shard = shard;
     this.activation = activation;
     this.seat = seat;
+    this.changedAtMs = shard.host().loop().millis();
     this.pace = new SavePacer(activation, this::beginSave);
     this.feed = new CopyReplicator(shard, activation, seat, pace);
     this.room = new InboxBudget(shard, id);
+    this.memory = new SequencerMemory(shard, activation);
     this.verdicts =
         new UnsavedVerdicts(shard, activation, feed.followers(), this::verdictsAdvanced);
     BatchOrderer.Saver saver =
@@ -114,7 +125,7 @@ public final class Sequencer {
             }
           }
         };
-    this.orderer = new BatchOrderer(shard, activation, seat, feed, verdicts, room, saver);
+    this.orderer = new BatchOrderer(shard, activation, seat, feed, verdicts, room, memory, saver);
   }
 
   public CopyReplicator feed() {
@@ -122,6 +133,7 @@ public final class Sequencer {
   }
 
   public void receive(int region, ShardMessage.ToSequencer message) {
+
     CopyProgress follower = feed.follower(region);
     switch (message) {
       case Subscribe it -> feed.subscribe(follower, it);
@@ -139,6 +151,16 @@ public final class Sequencer {
       case ResultsStored it when it.declined() -> verdicts.declined(follower, it.ticket());
       case ResultsStored it -> verdicts.stored(follower, it.ticket());
     }
+  }
+
+  /** Whether a message brings work for which there is no memory now. */
+  public boolean lacksRoomFor(int region, ShardMessage message) {
+    // What the home region submits is counted in its copies already, and frees them.
+    boolean isNewWork =
+        message instanceof Subscribe
+            || message instanceof ShardMessage.Glance
+            || (message instanceof Submit && region != shard.host().cluster().region());
+    return isNewWork && memory.turnsAway(seat.savedState().length);
   }
 
   /** Takes a batch of this region's copy, and orders it in this turn if it can. */
@@ -224,6 +246,23 @@ public final class Sequencer {
   /** Gives back what was taken from the host's budgets. */
   public void discard() {
     room.vacate();
+    memory.end();
+  }
+
+  /** Brings its weight up to date. {@code inUse} says that a turn or a callback is under way. */
+  public void reweigh(boolean inUse) {
+    if (inUse || feed.unfinished() || orderer.hasWork()) {
+      memory.weigh();
+    } else {
+      memory.release();
+    }
+  }
+
+  /** Null unless memory is short, and all that it waits for is copies that do not answer. */
+  public @Nullable WakeConditions dormancy(long nowMs) {
+    return memory.crowded() && !orderer.hasWork() && !retired && shard.storeTrouble() == null
+        ? feed.dormancy(nowMs, nowMs - changedAtMs)
+        : null;
   }
 
   private boolean admit(CopyProgress follower, Submit message) {
@@ -305,11 +344,13 @@ public final class Sequencer {
     if (checkpoint != null) {
       shard.host().stats().add(HostStats.Event.UPDATE_SEQUENCED, pendingUpdates);
       verdicts.save();
+      changedAtMs = checkpointAtMs;
       writtenBytes = save(checkpoint);
     } else if (feed.headerChanged()) {
       save(
           new StateCheckpoint(seat.savedVersion(), seat.savedState(), StoredState.NO_BYTES, false));
     }
+    memory.saved();
     orderer.saved(checkpoint != null);
     feed.push();
     if (!orderer.isAhead()) {

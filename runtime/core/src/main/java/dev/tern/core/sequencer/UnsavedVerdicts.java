@@ -6,6 +6,7 @@ import dev.tern.core.link.ShardMessage.Push;
 import dev.tern.core.link.ShardMessage.Results;
 import dev.tern.core.shard.HostStats;
 import dev.tern.core.shard.Shard;
+import dev.tern.core.shard.WriteWindow;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -29,6 +30,9 @@ final class UnsavedVerdicts {
    * longer.
    */
   private static final int BUSY_PAGES = 16;
+
+  /** So many take no longer to store than any call does. */
+  private static final int FEW_BYTES = 1 << 10;
 
   private static final int STORED_WITHIN_MS = 1000;
 
@@ -105,6 +109,18 @@ final class UnsavedVerdicts {
     return !to.isOverdrawn()
         && !(to.storesResults ? to.ownStore : window).full()
         && (!shard.sealed() || to.owedBytes() <= MAX_OWED_BYTES_WHEN_LEAVING);
+  }
+
+  /**
+   * Counts a batch's verdicts among those of all the loop's sequencers, and returns whether to
+   * order no more until the next commit. Each of many backlogs then has one batch in a commit. One
+   * that is alone is left to its own window.
+   */
+  boolean mustGiveWay(CopyProgress to, int bytes) {
+    return bytes > FEW_BYTES
+        && !to.storesResults
+        && shard.pipeline().addVerdicts(bytes)
+        && window.mostlyEmpty();
   }
 
   /** Takes the verdicts that follow on from a region's last. */

@@ -30,23 +30,27 @@ public final class CommitPipeline {
 
   private static final long STALLED_AFTER_NANOS = 2_500_000_000L;
   private static final long SLOW_NANOS = SLOW_MS * 1_000_000L;
+  private static final int KEPT_BUFFER_BYTES = 3 << 19;
   private static final int FIRST_RESEND_MS = 10;
   private static final int LONGEST_RESEND_MS = 100;
 
   private final HostContext host;
   private final int group;
+  private final long windowBytes;
   private final CommitPacer cadence;
   private final ReadGate reads;
   private final ArrayDeque<Flight> flights = new ArrayDeque<>();
   private final LoadQueue loads = new LoadQueue();
   private final LoadQueue scans = new LoadQueue(MAX_SCANS_IN_TURN);
-  private final Output packed = new Output();
+  private final WriteWindow verdicts = new WriteWindow();
+  private Output packed = new Output();
 
   /** The shards with something for the next commit, and what waits for it. */
   private List<Shard> touched = new ArrayList<>();
 
   private OutputGate gate = new OutputGate();
   private long openBytes;
+  private int openVerdictBytes;
   private long sealed;
   private long lastSealNanos;
   private long typicalNanos;
@@ -67,6 +71,7 @@ public final class CommitPipeline {
   public CommitPipeline(HostContext host, int group, long intervalNanos, long longIntervalNanos) {
     this.host = host;
     this.group = group;
+    this.windowBytes = Math.max(host.thresholds().commitBytes(), host.budgets().memoryBytes() / 32);
     this.cadence = new CommitPacer(host, intervalNanos, longIntervalNanos);
     this.reads = new ReadGate(host, group, cadence, this::idle, this::sealDue);
     this.lastSealNanos = cadence.longAgoNanos();
@@ -100,6 +105,16 @@ public final class CommitPipeline {
   public long unansweredMs() {
     Flight oldest = flights.peek();
     return oldest == null ? 0 : (host.loop().nanos() - oldest.sealedNanos) / 1_000_000;
+  }
+
+  /**
+   * Counts verdicts until the open commit is confirmed. Returns whether all the sequencers here
+   * together now have so many on their way that other calls wait behind them.
+   */
+  public boolean addVerdicts(int bytes) {
+    openVerdictBytes += bytes;
+    verdicts.written(bytes, host.loop().millis());
+    return verdicts.full();
   }
 
   /** Says that a {@link WitnessWait} may be over. */
@@ -234,7 +249,7 @@ public final class CommitPipeline {
     for (int i = 0; i < shards.size(); i++) {
       writes |= shards.get(i).sealBatch(packed);
       boolean last = i == shards.size() - 1;
-      if (last || packed.size() > host.thresholds().commitBytes()) {
+      if (last || packed.size() > host.thresholds().flightBytes()) {
         Flight flight =
             new Flight(
                 new Commit(packed.toBytes(), cadence.unhurried()),
@@ -243,16 +258,36 @@ public final class CommitPipeline {
                 last ? outputs : new OutputGate());
         flights.add(flight);
         host.budgets().unconfirmed().take(packed.size());
-        send(flight);
         first = i + 1;
         writes = false;
-        packed.truncate(0);
+        packed = packed.size() > KEPT_BUFFER_BYTES ? new Output() : packed.truncate(0);
       }
+    }
+    flights.getLast().verdictBytes = openVerdictBytes;
+    openVerdictBytes = 0;
+    sendWithinWindow();
+  }
+
+  /**
+   * What has been sent is held several times over, here and by the store's leader, which all hosts
+   * share. So only a window's worth is, and the rest of a backlog waits here.
+   */
+  private void sendWithinWindow() {
+    long sentBytes = 0;
+    for (Flight flight : flights) {
+      if (!flight.sent) {
+        if (sentBytes > windowBytes) {
+          return;
+        }
+        send(flight);
+      }
+      sentBytes += flight.commit.bytes().length;
     }
   }
 
   private void send(Flight flight) {
     flight.failed = false;
+    flight.sent = true;
     flight.sentFirst = flight == flights.peek();
     if (flight.writes) {
       host.stats().add(HostStats.Event.COMMIT);
@@ -305,6 +340,7 @@ public final class CommitPipeline {
       confirm(flights.remove());
     }
     draining &= !flights.isEmpty();
+    sendWithinWindow();
     scheduleSeal();
   }
 
@@ -340,6 +376,9 @@ public final class CommitPipeline {
 
   private void confirm(Flight flight) {
     giveBack(flight.commit.bytes().length, flight.shards);
+    if (flight.verdictBytes > 0) {
+      verdicts.confirmed(flight.verdictBytes, host.loop().millis());
+    }
     long tookNanos = host.loop().nanos() - flight.sealedNanos;
     if (flight.writes) {
       lastTookNanos = tookNanos;
@@ -395,6 +434,8 @@ public final class CommitPipeline {
     final long @Nullable [] written;
 
     final OutputGate gate;
+    int verdictBytes;
+    boolean sent;
     boolean failed;
     boolean resent;
     boolean sentFirst;

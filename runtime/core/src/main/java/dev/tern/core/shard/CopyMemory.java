@@ -2,6 +2,7 @@ package dev.tern.core.shard;
 
 import dev.tern.api.spi.Answer;
 import dev.tern.core.budget.ByteBudget;
+import dev.tern.core.budget.HostBudgets;
 import dev.tern.core.port.Loop;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
@@ -34,9 +35,6 @@ public final class CopyMemory implements PendingWork.Chore {
           Answer.Cause.OVERLOADED,
           "this host has no memory for more that awaits a sequencer; try again later");
 
-  /** So that even a tiny host can take the largest call. */
-  private static final long LEAST_LIMIT_BYTES = 32 << 20;
-
   private static final long HEAVY_BYTES = 256 << 10;
 
   private static final int LOOKS_A_ROUND = 512;
@@ -61,14 +59,14 @@ public final class CopyMemory implements PendingWork.Chore {
   private long wokeAtMs;
   private boolean enlisted;
 
-  public CopyMemory(Loop loop, PendingWork chores, long shareBytes) {
+  public CopyMemory(Loop loop, PendingWork chores, HostBudgets budgets) {
     this.chores = chores;
-    this.shareBytes = shareBytes;
-    this.awake = new ByteBudget(Math.max(shareBytes, LEAST_LIMIT_BYTES));
-    this.reserve = new ByteBudget(awake.limitBytes() / 4);
-    this.light = reserve.part(awake.limitBytes() / 8);
-    this.names = new ByteBudget(awake.limitBytes() / 2);
-    this.pages = new ByteBudget(awake.limitBytes());
+    this.shareBytes = budgets.memoryBytes() / 4;
+    this.awake = budgets.copies();
+    this.reserve = new ByteBudget(awake.mostBytes() / 4);
+    this.light = reserve.part(awake.mostBytes() / 8);
+    this.names = budgets.dormant();
+    this.pages = budgets.copyPages();
     this.wokeAtMs = loop.millis();
   }
 
@@ -100,15 +98,9 @@ public final class CopyMemory implements PendingWork.Chore {
     return pages;
   }
 
-  /** The room that idle actors must leave for all three. */
-  public long claimedBytes() {
-    return Math.min(awake.usedBytes() + names.usedBytes(), shareBytes)
-        + Math.min(pages.usedBytes(), shareBytes);
-  }
-
   /** Whether copies that can should give their memory back. */
   public boolean crowded() {
-    return awake.usedBytes() > shareBytes / 2;
+    return awake.usedBytes() > shareBytes / 2 || awake.halfUsed();
   }
 
   /** The same, of one copy. A few light ones would free nothing, and might not get back in. */
@@ -118,7 +110,17 @@ public final class CopyMemory implements PendingWork.Chore {
 
   /** Null if a copy may be brought into memory; otherwise why not. */
   public Answer.@Nullable Refused refusalToLoad(boolean dormant) {
-    return awake.exceeded() && (dormant || reserve.exceeded()) ? FULL : null;
+    return awake.exceeded() && (dormant || reserve.exceeded() || overfull(0)) ? FULL : null;
+  }
+
+  /** Whether even the reserve is spent. A light copy that has turned heavy took its room there. */
+  private boolean overfull(long ownBytes) {
+    return awake.usedBytes() - ownBytes > awake.limitBytes() / 4 * 5;
+  }
+
+  /** Null if a large copy that has been read may stay; otherwise why not. */
+  public Answer.@Nullable Refused refusalToWait() {
+    return overfull(0) ? FULL : null;
   }
 
   /**
@@ -130,7 +132,8 @@ public final class CopyMemory implements PendingWork.Chore {
   public Answer.@Nullable Refused refusalToGrow(long ownBytes, boolean stuck) {
     long limitBytes = stuck ? awake.limitBytes() / 4 * 3 : awake.limitBytes();
     boolean full =
-        awake.usedBytes() - ownBytes > limitBytes && (!isLight(ownBytes) || light.exceeded());
+        awake.usedBytes() - ownBytes > limitBytes
+            && (!isLight(ownBytes) || light.exceeded() || overfull(ownBytes));
     return full || (stuck && (names.exceeded() || crowdsOthersOut(ownBytes))) ? FULL : null;
   }
 

@@ -3,7 +3,6 @@ package dev.tern.core.shard;
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
-import dev.tern.core.budget.ByteBudget;
 import dev.tern.core.budget.HostBudgets;
 import dev.tern.core.cluster.Cluster;
 import dev.tern.core.cluster.RegionClock;
@@ -25,6 +24,7 @@ import dev.tern.core.store.Store;
  * @param resting holds the actors that are idle in memory
  * @param copyMemory bounds the copies that cannot rest, which take their room from the idle actors
  * @param retries wakes actors again whose letters or trades wait
+ * @param sequencerWakes wakes the sequencers for whose messages there was no room
  * @param scratch for encoding within one call, never across a callback
  * @param leaseMs the term of a lease, or 0 for none; see {@link EpochLease#leased}
  */
@@ -56,28 +56,13 @@ public record HostContext(
     CopyMemory copyMemory,
     WakePacer wakes,
     WakePacer retries,
+    WakePacer sequencerWakes,
     Output scratch,
     long leaseMs,
     HostThresholds thresholds) {
   /** A state as an object that runs on this host. */
   public LiveState instantiate(ActorType<?> type, ActorId id, byte[] state, long version) {
     return new LiveState(type, id, state, version, this::deployed, scratch, failures);
-  }
-
-  public ByteBudget ticking() {
-    return budgets.ticking();
-  }
-
-  public ByteBudget tracking() {
-    return budgets.tracking();
-  }
-
-  public ByteBudget keyFilters() {
-    return budgets.keyFilters();
-  }
-
-  public ByteBudget work() {
-    return budgets.work();
   }
 
   public RegionClock regionClock() {

@@ -5,8 +5,7 @@ package dev.tern.core.shard;
  * them. A real host has the {@link #DEFAULTS}; the simulator also draws tiny ones, so that its
  * small actors take the paths that only large and busy ones take in production.
  *
- * @param commitBytes a commit this large leaves even if the pipeline is full, and the batches of
- *     further shards go in another, so that each stays fit for one message
+ * @param commitBytes a commit this large is sealed even if the pipeline is full
  * @param verdictPageBytes a sequencer stores verdicts in pages of about this size
  * @param pushBytes verdicts beyond this go ahead of their push, in messages of about this size
  * @param offloadedUpdates a sequencer with so many waiting orders them beside the loop. Fewer take
@@ -36,6 +35,14 @@ public record HostThresholds(
    */
   public long storedViewBytes() {
     return stagedPieceBytes < DEFAULTS.stagedPieceBytes ? stagedPieceBytes : commitBytes;
+  }
+
+  /**
+   * Beyond this, the batches of further shards go in another commit. Each then stays fit for one
+   * message, and is mostly too small to be given whole regions of the heap.
+   */
+  public int flightBytes() {
+    return commitBytes / 4;
   }
 
   /** A copy whose header has more accounts than this, or more marks, moves them to pages. */

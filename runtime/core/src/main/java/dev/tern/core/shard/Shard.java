@@ -7,6 +7,7 @@ import dev.tern.core.ActorId;
 import dev.tern.core.Check;
 import dev.tern.core.Limits;
 import dev.tern.core.budget.BudgetShare;
+import dev.tern.core.budget.ByteBudget;
 import dev.tern.core.budget.HostBudgets;
 import dev.tern.core.link.ShardMessage;
 import dev.tern.core.port.Result;
@@ -287,6 +288,18 @@ public final class Shard {
     Commit.addWrite(writes, operation, key, value, valueLength);
     touch();
     pipeline.grew(key.length + valueLength);
+  }
+
+  /** Counts bytes that will join the open batch as it is sealed, if there is room for them. */
+  public boolean expectWrite(int bytes) {
+    // What is turned away costs its sender more to keep and repeat, so this is not quick to do it.
+    ByteBudget writes = host.budgets().unconfirmed();
+    if (writes.exceeded() && writes.usedBytes() > host.budgets().pool().mostBytes() / 8) {
+      return false;
+    }
+    touch();
+    pipeline.grew(bytes);
+    return true;
   }
 
   /** Names the commit that writes now go into. */

@@ -5,6 +5,7 @@ import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Answer;
 import dev.tern.core.ActorId;
+import dev.tern.core.budget.ByteBudget;
 import dev.tern.core.cluster.Cluster;
 import dev.tern.core.directory.Directory;
 import dev.tern.core.directory.Standby;
@@ -41,10 +42,15 @@ public final class HostStandby {
   private final IntSet markedWhole = new IntArraySet();
 
   public HostStandby(
-      Loop loop, Store store, Directory directory, Cluster cluster, Catalog catalog) {
+      Loop loop,
+      Store store,
+      Directory directory,
+      Cluster cluster,
+      Catalog catalog,
+      ByteBudget held) {
     this.cluster = cluster;
     this.store = store;
-    this.gate = new StandbyGate(loop, store, cluster);
+    this.gate = new StandbyGate(loop, store, cluster, held);
     this.lease = new RegionLease(loop, store, gate);
     cluster.onChange(lease::wake);
     boolean anyMarked =

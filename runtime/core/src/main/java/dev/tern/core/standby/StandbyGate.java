@@ -1,6 +1,7 @@
 package dev.tern.core.standby;
 
 import dev.tern.api.spi.Output;
+import dev.tern.core.budget.ByteBudget;
 import dev.tern.core.cluster.Routes;
 import dev.tern.core.directory.Standby;
 import dev.tern.core.port.Loop;
@@ -33,7 +34,6 @@ public final class StandbyGate {
   /** For so long a build with no marked method bears with holders that are far behind. */
   static final long SLOWNESS_BORNE_MS = 30_000;
 
-  private static final int MOST_BYTES = 64 << 20;
   private static final int OVERHEAD_BYTES = 128;
   private static final int POLL_AGAIN_MS = 20;
   private static final int SWEEP_MS = 500;
@@ -73,11 +73,12 @@ public final class StandbyGate {
   private long farBehindSinceMs = Long.MAX_VALUE;
 
   private Runnable onWornOut = () -> {};
-  private long heldBytes;
+  private final ByteBudget held;
   private long dropped;
   private boolean sweeping;
 
-  public StandbyGate(Loop loop, Store store, Routes routes) {
+  public StandbyGate(Loop loop, Store store, Routes routes, ByteBudget held) {
+    this.held = held;
     this.loop = loop;
     this.store = store;
     this.routes = routes;
@@ -154,7 +155,7 @@ public final class StandbyGate {
 
   /** The bytes that wait. Other threads may read it loosely, as they may the next. */
   public long heldBytes() {
-    return heldBytes;
+    return held.usedBytes();
   }
 
   /** A running count of the outputs that were dropped. */
@@ -199,12 +200,12 @@ public final class StandbyGate {
   private boolean hold(
       ArrayDeque<Held> queue, LogVector needs, int bytes, Runnable output, Runnable ifDropped) {
     // What waits for a standby that there may not be must leave room for the rest.
-    if (heldBytes > (queue == leaving ? MOST_BYTES : MOST_BYTES / 2)) {
+    if (queue == leaving ? held.exceeded() : held.halfUsed()) {
       dropped++;
       return false;
     }
     queue.add(new Held(needs, loop.millis(), bytes + OVERHEAD_BYTES, output, ifDropped));
-    heldBytes += bytes + OVERHEAD_BYTES;
+    held.take(bytes + OVERHEAD_BYTES);
     if (!wanted.covers(needs) || polling.isEmpty()) {
       wanted = wanted.merge(needs);
       poll();
@@ -288,7 +289,7 @@ public final class StandbyGate {
     if (wornOut()) {
       onWornOut.run();
     }
-    if (heldBytes > 0 && !sweeping) {
+    if (held.usedBytes() > 0 && !sweeping) {
       sweepLater();
     }
   }
@@ -303,7 +304,7 @@ public final class StandbyGate {
 
   private Held take(ArrayDeque<Held> queue) {
     Held first = queue.remove();
-    heldBytes -= first.bytes();
+    held.take(-first.bytes());
     return first;
   }
 }

@@ -3,6 +3,7 @@ package dev.tern.core.mirror;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.core.BusyLoop;
+import dev.tern.core.budget.ByteBudget;
 import dev.tern.core.mirror.MirrorMessage.BatchId;
 import dev.tern.core.mirror.MirrorMessage.Part;
 import org.junit.jupiter.api.Test;
@@ -11,7 +12,7 @@ final class HeldTailsTest {
   private static final int SHARD = 7;
 
   private final BusyLoop loop = new BusyLoop();
-  private final HeldTails tails = new HeldTails(loop, 1000, _ -> false);
+  private final HeldTails tails = new HeldTails(loop, new ByteBudget(1000), _ -> false);
 
   @Test
   void aTailIsHandedOverUntilALaterEpochHasStoredSomething() {

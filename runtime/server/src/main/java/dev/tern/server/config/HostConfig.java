@@ -40,6 +40,14 @@ public record HostConfig(
   /** For each loop's messages on their way. */
   private static final int LOOP_MIB = 32;
 
+  /**
+   * The guard's reserve and HTTP's requests take a sixteenth of the heap each, and a leader's
+   * entries that twice. All three stop growing at about this sum.
+   */
+  private static final long MOST_BUFFER_BYTES = 448 << 20;
+
+  private static final long LEAST_WORK_BYTES = 16 << 20;
+
   private static final int LEAST_MEMORY_MIB = 16;
   private static final int INTERVAL_US = 4000;
 
@@ -87,6 +95,18 @@ public record HostConfig(
         leaveS,
         runLimitMs,
         deploy);
+  }
+
+  /**
+   * What all loops together may hold for work in hand. On a small heap that is less than {@link
+   * #memoryBytes}: work comes with garbage, which idle actors do not, and with full buffers.
+   */
+  public long workBytes(long heapBytes) {
+    long forCollectorBytes = heapBytes / 4;
+    long forBuffersBytes = Math.min(heapBytes / 4, MOST_BUFFER_BYTES);
+    long leftBytes = heapBytes - forCollectorBytes - forBuffersBytes - ((long) NODE_MIB << 20);
+    long wantedBytes = Math.max(memoryBytes, (long) loops * LOOP_MIB << 20);
+    return Math.max(Math.min(wantedBytes, leftBytes), (long) loops * LEAST_WORK_BYTES);
   }
 
   /** As many of those wanted as the heap has room for, and at least one. */

@@ -272,6 +272,15 @@ public final class SimNode {
     return process.alive() ? loops.stream().mapToLong(it -> it.host().awakeBytes()).sum() : 0;
   }
 
+  public long workBytes() {
+    return process.alive() ? loops.stream().mapToLong(it -> it.host().workBytes()).sum() : 0;
+  }
+
+  /** See {@link Host#giveUpMemory}. */
+  public void giveUpMemory(long bytes) {
+    loops.forEach(it -> it.loop().execute(() -> it.host().giveUpMemory(bytes)));
+  }
+
   public long queuedBytes() {
     return process.alive() ? loops.stream().mapToLong(it -> it.host().queuedBytes()).sum() : 0;
   }

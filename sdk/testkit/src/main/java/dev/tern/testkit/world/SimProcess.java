@@ -5,6 +5,7 @@ import dev.tern.core.port.Loop;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 
 /** One run of one process. A restart is a new process of the same name. */
@@ -27,6 +28,7 @@ public final class SimProcess {
   private final CutNumber cutNumber = new CutNumber();
   private final long originNanos;
   private final Queue<World.Event> overdue = new ArrayDeque<>(0);
+  private LongSupplier allocation = () -> 0;
   private long wallStepMs;
 
   private boolean dead;
@@ -72,6 +74,13 @@ public final class SimProcess {
   public void kill() {
     dead = true;
     overdue.clear();
+  }
+
+  /**
+   * Sets what its loops take for the bytes that have been allocated. The JVM's would not repeat.
+   */
+  public void countAllocationBy(LongSupplier bytes) {
+    allocation = bytes;
   }
 
   /** Freezes the process for a while. Its timers and messages wait, and its clocks run on. */
@@ -154,6 +163,11 @@ public final class SimProcess {
         busyUntilNanos = Math.min(nowNanos() + readingNanos, starvedUntilNanos);
       }
       return originNanos + nowNanos();
+    }
+
+    @Override
+    public long allocatedBytes() {
+      return allocation.getAsLong();
     }
 
     @Override

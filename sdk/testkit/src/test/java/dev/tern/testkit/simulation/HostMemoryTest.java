@@ -132,8 +132,7 @@ final class HostMemoryTest {
 
   private void assertALargeUpdateIsConfirmed() {
     List<Answer> large = scenario.call(scenario.inEast, largePost("h0"));
-    scenario.world.runForMs(30_000);
-
+    scenario.world.runForMs(10_000);
     assertThat(large).hasExactlyElementsOfTypes(Answer.Tentative.class, Answer.Confirmed.class);
   }
 

@@ -1,11 +1,11 @@
-package dev.tern.core.sequencer;
+package dev.tern.core.shard;
 
 /**
- * Bounds the verdicts that one sequencer has on their way to one store. Every other call there
- * waits behind them, and so does the reading back of a journal. So the window widens only for as
- * long as that makes writes no slower.
+ * Bounds the verdicts that sequencers have on their way to one store. Every other call there waits
+ * behind them, and so does the reading back of a journal. So the window widens only for as long as
+ * that makes writes no slower.
  */
-final class WriteWindow {
+public final class WriteWindow {
   private static final int LEAST_BYTES = 1 << 20;
   private static final int MOST_BYTES = 16 << 20;
 
@@ -27,13 +27,17 @@ final class WriteWindow {
   /** The least that such a write has taken since the window was narrowest. */
   private long quickestMs;
 
-  boolean full() {
+  public boolean full() {
     return writtenBytes - confirmedBytes > limitBytes;
   }
 
-  void written(int bytes, long nowMs) {
+  public boolean mostlyEmpty() {
+    return writtenBytes - confirmedBytes <= limitBytes / 4;
+  }
+
+  public void written(int bytes, long nowMs) {
     writtenBytes += bytes;
-    if (writtenBytes - confirmedBytes > limitBytes / 4) {
+    if (!mostlyEmpty()) {
       limitBytes = nowMs - neededAtMs > REMEMBERED_MS ? LEAST_BYTES : limitBytes;
       neededAtMs = nowMs;
     }
@@ -44,7 +48,7 @@ final class WriteWindow {
   }
 
   /** Returns whether that opened the window. */
-  boolean confirmed(int bytes, long nowMs) {
+  public boolean confirmed(int bytes, long nowMs) {
     boolean wasFull = full();
     confirmedBytes += bytes;
     if (confirmedBytes >= filledAtBytes) {
@@ -55,7 +59,7 @@ final class WriteWindow {
   }
 
   /** Forgets a write that will not be confirmed, and learns nothing from it. */
-  void givenUp(int bytes) {
+  public void givenUp(int bytes) {
     confirmedBytes += bytes;
     filledAtBytes = NOT_MEASURING;
   }
