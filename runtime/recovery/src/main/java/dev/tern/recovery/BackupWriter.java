@@ -69,9 +69,11 @@ public final class BackupWriter {
   }
 
   /** Ends a backup of a stopped region's disks, whose groups may be of different ages. */
-  BackupManifest finishStopped(String cluster, Instant startedAt, StoredRegion stored) {
+  BackupManifest finishStopped(
+      String cluster, Instant startedAt, StoredRegion stored, boolean ofStandby) {
     List<Integer> regions = List.of(stored.region().id());
-    return finish(cluster, startedAt, stored.topology(), regions, regions, regions, true);
+    List<Integer> unshipped = ofStandby ? List.of() : regions;
+    return finish(cluster, startedAt, stored.topology(), regions, unshipped, regions, true);
   }
 
   private BackupManifest finish(

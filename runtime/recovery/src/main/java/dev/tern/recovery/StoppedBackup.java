@@ -30,6 +30,6 @@ public final class StoppedBackup {
               .map(rows -> new StoredShard(0, rows))
               .toList());
     }
-    return writer.finishStopped(cluster, startedAt, stored);
+    return writer.finishStopped(cluster, startedAt, stored, store.isStandby());
   }
 }

@@ -20,6 +20,11 @@ public interface StoppedStore extends AutoCloseable {
     return List.of();
   }
 
+  /** Whether this is the region's standby, and not what its own nodes held. */
+  default boolean isStandby() {
+    return false;
+  }
+
   @Override
   default void close() {}
 

@@ -5,6 +5,8 @@ import dev.tern.recovery.BackupManifest;
 import dev.tern.recovery.RecoveryFailed;
 import dev.tern.recovery.RegionFence;
 import dev.tern.recovery.Restore;
+import dev.tern.recovery.Standbys;
+import dev.tern.recovery.UnreadStandbys;
 import dev.tern.server.config.BadConfig;
 import dev.tern.server.config.NodeConfig;
 import dev.tern.server.config.SecurityConfig;
@@ -81,6 +83,12 @@ public final class RestoreCommand implements Runnable {
           "Give up the fields that were dropped since a backup, trades that are over a week old or too many for one actor, tentative updates that cannot be ordered, and in a new cluster the letters that passed between separate backups. Also use the disks of a site that a promotion gave up.")
   boolean acceptsLoss;
 
+  @Option(
+      names = "--without-standby",
+      description =
+          "Go on though a lost region's standby is in no backup, since it is destroyed or was never filled.")
+  boolean withoutStandby;
+
   /** What becomes of the cluster that a new one replaces. */
   static final class OldCluster {
     @Option(
@@ -106,9 +114,15 @@ public final class RestoreCommand implements Runnable {
           command.commandLine(),
           "A rehearsal leaves the old cluster running. Leave one of --rehearsal and --fence-old-cluster out.");
     }
+    List<Restore.Source> sources = options.verified(origin.backups);
+    if (!withoutStandby) {
+      UnreadStandbys.requireNone(
+          entrance.run((_, envoy) -> Standbys.look(envoy)),
+          sources.stream().map(Restore.Source::manifest).toList());
+    }
     restore(
         entrance,
-        options.verified(origin.backups),
+        sources,
         heir,
         origin.givenUp,
         it -> options.applyTo(acceptsLoss ? it.acceptingLoss() : it).fencingBy(this::fenceOf),

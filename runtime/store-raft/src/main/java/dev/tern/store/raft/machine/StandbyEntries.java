@@ -109,4 +109,8 @@ public final class StandbyEntries {
     StandbyHeader.Role role = machine.read(StandbyRows::roleOf);
     return role != StandbyHeader.Role.EMPTY && role != StandbyHeader.Role.SPARE;
   }
+
+  public static boolean isStandby(TableMachine machine) throws IOException {
+    return machine.read(StandbyRows::roleOf) == StandbyHeader.Role.STANDBY;
+  }
 }

@@ -117,6 +117,16 @@ public final class StoppedReplicas implements StoppedStore {
     return machinesOf(shard).stream().skip(1).map(it -> entries(it, shard)).toList();
   }
 
+  @Override
+  public boolean isStandby() {
+    try {
+      return !machines.getFirst().isEmpty()
+          && StandbyEntries.isStandby(machines.getFirst().getFirst());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   private List<TableMachine> machinesOf(int shard) {
     return machines.get(Store.groupOf(shard, store.fixed().groups()));
   }
