@@ -59,6 +59,27 @@ class RecoveryIT {
 
     restoreIntoTheDefaultStore(beforeBackup);
     restoreIntoPostgres(beforeBackup);
+    restoreWholeIntoPostgresAndBack(beforeBackup);
+  }
+
+  /** With a region of each name, the new cluster starts on the rows as they are. */
+  private void restoreWholeIntoPostgresAndBack(List<Append> beforeBackup) throws IOException {
+    Path ofPostgres = backup.resolveSibling("whole");
+    String up = "up --regions 3" + SHAPE + "%d --restore %s";
+    try (PostgresServer database = new PostgresServer();
+        TestCluster next = new TestCluster(RecoveryIT.class)) {
+      String store = " --postgres " + database.url();
+      assertThat(next.run(up.formatted(ClusterSpec.freeBasePort(), backup) + store))
+          .contains("as after a power cut");
+      assertThat(next.run("backup --to " + ofPostgres)).contains("The backup is whole");
+    }
+    try (TestCluster next = new TestCluster(RecoveryIT.class)) {
+      assertThat(next.run(up.formatted(ClusterSpec.freeBasePort(), ofPostgres)))
+          .contains("as after a power cut");
+
+      assertHolds(REGIONS.stream().flatMap(it -> next.http(it).stream()).toList(), beforeBackup);
+      assertThat(next.run("status")).contains("All is well");
+    }
   }
 
   private void restoreIntoTheDefaultStore(List<Append> beforeBackup) throws IOException {
