@@ -186,8 +186,13 @@ final class UpCommand extends ClusterCommand implements Runnable {
         LocalCluster.exists(dir) ? reopen() : LocalCluster.create(dir, spec(sources));
     say("Starting the cluster in " + cluster.dir() + " ...");
     boolean wasDown = cluster.nodes().stream().noneMatch(node -> node.state().holdsProcess());
+    // A restore that was refused has left it running, and may be repeated.
+    boolean waits =
+        !sources.isEmpty() && cluster.nodes().stream().allMatch(it -> it.state().holdsProcess());
     try {
-      cluster.up();
+      if (!waits) {
+        cluster.up();
+      }
     } catch (LocalClusterException e) {
       if (wasDown) {
         cluster.down();
