@@ -22,7 +22,7 @@ A state that lacks the field counts with the value that the field was added with
 
 ## What it costs
 
-- A region's only node cannot count, since nobody serves its shards meanwhile. It waits, and `host.counted_drops` passes it the count of `tern check`. `tern upgrade` sets that itself.
+- A region's only node cannot count, since nobody serves its shards meanwhile. It is refused after 20 s; at first it waited, and `tern up` then failed after three minutes with no reason. `host.counted_drops` passes it the count of `tern check`. `tern upgrade` sets that itself.
 - Each loop of that first node scans by itself, so the type is read up to four times over.
 - The last build serves on during the rollout, and could store a new value after the count. That value is carried along unread.
 

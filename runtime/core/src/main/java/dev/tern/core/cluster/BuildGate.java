@@ -1,7 +1,6 @@
 package dev.tern.core.cluster;
 
 import dev.tern.api.spi.ActorType;
-import dev.tern.core.data.DropCount;
 import dev.tern.core.directory.Directory;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Loop;
@@ -174,11 +173,11 @@ final class BuildGate {
     if (counter == null) {
       counter = new DropCounter(loop, host, topology.schemas(), node.countedDrops(), this::judge);
     }
-    if (!(counter.result() instanceof DropCount count)) {
+    if (!(counter.objection() instanceof String toDrops)) {
       return;
     }
-    if (!count.objection().isEmpty()) {
-      refuse(count.objection());
+    if (!toDrops.isEmpty()) {
+      refuse(toDrops);
     } else if (recordedIn(topology.schemas()) instanceof SchemaHistory recorded) {
       propose(topology.withSchemas(recorded));
     }

@@ -19,10 +19,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Counts, for a host that has no shards yet, the actors that still hold what its build drops. The
- * hosts of the last build read them. It tries until it is cancelled.
+ * hosts of the last build read them. It gives up if they cannot.
  */
 final class DropCounter {
   private static final long RETRY_MS = 1000;
+
+  /** Enough for a failover, and for this node's shards to reach the others. */
+  private static final long PATIENCE_MS = 20_000;
 
   private final Loop loop;
   private final StateReader reader;
@@ -34,7 +37,11 @@ final class DropCounter {
   private DropCount total = DropCount.NONE;
   private DropCount ofType = DropCount.NONE;
   private @Nullable String cursor;
+  private long readAtMs;
+
+  /** Why it has given up, or nothing. */
   private String trouble = "";
+
   private boolean cancelled;
 
   /** Begins at once. It passes over a type all of whose drops have been counted by an operator. */
@@ -45,6 +52,7 @@ final class DropCounter {
     this.build = host.schema();
     this.after = history.builds();
     this.ended = ended;
+    this.readAtMs = loop.millis();
     Map<String, Set<String>> drops = history.dropsToCount(build);
     for (ActorType<?> type : host.types()) {
       Set<String> own = drops.getOrDefault(type.storedName(), Set.of());
@@ -63,22 +71,21 @@ final class DropCounter {
     return after.equals(history.builds());
   }
 
-  /** Null until it has ended. */
-  @Nullable DropCount result() {
-    return types.isEmpty() ? total : null;
+  /** Why the build must not serve, or nothing if it may. Null until the count has ended. */
+  @Nullable String objection() {
+    if (!trouble.isEmpty()) {
+      return "This build drops %s, and the actors that hold that cannot be counted (%s). Each region needs a host on the last build for it. If one has none, start the node on that build, run 'tern check', and list those names in host.counted_drops, as 'tern upgrade' does. To give the values up, mark them @Dropped(discarded = ...)."
+          .formatted(String.join(", ", names), trouble);
+    }
+    return types.isEmpty() ? total.objection() : null;
   }
 
   /** What the host waits for, or nothing. */
   String awaited() {
-    if (types.isEmpty()) {
-      return "";
-    }
-    return "This build drops %s, and serves once no actor is found to hold that. It has read %d."
-            .formatted(String.join(", ", names), total.actors() + ofType.actors())
-        + (trouble.isEmpty()
-            ? ""
-            : " It is held up (%s). Each region needs a host on the last build for this. If one has none, start the node on that build, run 'tern check', and list those names in host.counted_drops. To give the values up uncounted, mark them @Dropped(discarded = ...)."
-                .formatted(trouble));
+    return types.isEmpty()
+        ? ""
+        : "This build drops %s, and serves once no actor is found to hold that. It has read %d."
+            .formatted(String.join(", ", names), total.actors() + ofType.actors());
   }
 
   void cancel() {
@@ -103,7 +110,7 @@ final class DropCounter {
       failed(failure instanceof CompletionException it ? it.getCause() : failure);
       return;
     }
-    trouble = "";
+    readAtMs = loop.millis();
     ofType = ofType.plus(step.count());
     cursor = step.cursor();
     if (cursor == null) {
@@ -119,8 +126,12 @@ final class DropCounter {
   }
 
   private void failed(Throwable cause) {
-    trouble = String.valueOf(cause.getMessage());
-    if (trouble.equals(StateReader.WENT_BACK)) {
+    if (loop.millis() - readAtMs > PATIENCE_MS) {
+      trouble = String.valueOf(cause.getMessage());
+      ended.run();
+      return;
+    }
+    if (StateReader.WENT_BACK.equals(cause.getMessage())) {
       ofType = DropCount.NONE;
       cursor = null;
     }

@@ -297,11 +297,9 @@ final class LongAbsentBuildTest {
 
     restart(MOVED, west.nodes());
     assertThat(west.nodes())
-        .allSatisfy(it -> assertThat(it.status().problem()).contains("Purse.gold", "held up"));
+        .allSatisfy(it -> assertThat(it.refusal()).contains("Purse.gold", "cannot be counted"));
 
-    restart(MOVING, west.nodes().subList(0, 1));
-    assertThat(west.nodes().getLast().refusal()).contains("1 actor still holds");
-    restart(MOVING, west.nodes().subList(1, 3));
+    restart(MOVING, west.nodes());
     assertThat(earn("idle")).isEqualTo(200);
   }
 
