@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -168,7 +169,11 @@ public final class LocalCluster {
 
   /** Changes the jars that are hosted from the next {@link #up} of a cluster that is down. */
   public void replaceApps(List<Path> apps) {
-    folder.change(ledger -> ledger.spec = ledger.spec.withApps(absolute(apps)));
+    folder.change(
+        ledger -> {
+          ledger.spec = ledger.spec.withApps(absolute(apps));
+          ledger.countedDrops = Set.of();
+        });
   }
 
   private static List<Path> absolute(List<Path> paths) {
