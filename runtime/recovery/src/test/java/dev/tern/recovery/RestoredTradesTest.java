@@ -67,7 +67,9 @@ final class RestoredTradesTest {
       trade(drill, random);
     }
 
+    // With one region for three it goes actor by actor, and lists the tasks that were running.
     Drill next = withMerchants(new Drill(seed, "tern-2", 3, "east"));
+    next.acceptsLoss = true;
     next.restore("east", backup);
     List<Long> gains =
         IntStream.range(0, MERCHANTS)

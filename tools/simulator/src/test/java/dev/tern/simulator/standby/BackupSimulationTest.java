@@ -7,7 +7,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 final class BackupSimulationTest {
   @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3, 4})
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
   void aBackupUnderLoadRestoresWhole(long seed) {
     assertThat(BackupSimulation.run(seed, null).failure())
         .as("./tern sim --kind backups --seed %d", seed)
