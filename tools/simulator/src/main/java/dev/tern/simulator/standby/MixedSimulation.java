@@ -23,6 +23,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -181,22 +182,27 @@ public final class MixedSimulation {
         sites,
         sites.any(machines()),
         envoy -> LostRegions.declare(envoy, victim.name(), sites::powerOff));
-    restore(sites, "tern");
+    restore(sites, "tern", UnaryOperator.identity());
   }
 
   private void restoreIntoANewCluster() {
+    List<String> names = sites.sites().stream().map(SimRegion::name).toList();
+    // With fewer regions it goes actor by actor, and lists the tasks that were running.
+    boolean fewer = world.chance(0.5);
     sites.cluster.regions().forEach(SimRegion::destroy);
     StandbyCluster next = new StandbyCluster(world, false);
     next.cluster.deployUnchecked(MixedWorkload.TYPES);
     next.cluster.succeed(NAMES.size());
-    next.cluster.start(new RegionShape(NAMES.getFirst(), 1, 1, 1, 1 << 20));
+    for (String name : fewer ? NAMES.subList(0, 1) : names) {
+      next.cluster.start(new RegionShape(name, 1, 1, 1, 1 << 20));
+    }
     next.awaitServing();
-    restore(next, "tern-2");
+    restore(next, "tern-2", fewer ? Restore::acceptingLoss : UnaryOperator.identity());
     world.runForMs(QUIET_MS);
     audit(next);
   }
 
-  private void restore(StandbyCluster in, String cluster) {
+  private void restore(StandbyCluster in, String cluster, UnaryOperator<Restore> choices) {
     // An old site's disks are of no known age, and may be named before or after any other.
     List<Restore.Source> disks = backups.stream().filter(it -> it.manifest().stopped()).toList();
     List<Restore.Source> others = backups.stream().filter(it -> !disks.contains(it)).toList();
@@ -209,7 +215,8 @@ public final class MixedSimulation {
         in,
         heir,
         envoy ->
-            new Restore(envoy, cluster, sources, heir.name(), Set.of())
+            choices
+                .apply(new Restore(envoy, cluster, sources, heir.name(), Set.of()))
                 .ignoringDates()
                 .run(this::note));
     audited = backedUp;
