@@ -165,6 +165,7 @@ final class StoreGoesBackTest {
     SimRegion founder = it.region(0);
     SimNode node = founder.nodes().getFirst();
     SimStore.Copy alone = founder.store().copy();
+    long aloneNanos = it.world.nanos();
     if (joins) {
       SimRegion second = it.add(1);
       assertThat(it.cluster.awaitReady(20_000)).isTrue();
@@ -175,6 +176,7 @@ final class StoreGoesBackTest {
     node.losePower();
     node.forgetMarks();
     founder.store().putBack(alone);
+    it.cluster.directory().goBackTo(aloneNanos);
     node.start();
     node.expectOtherRegions();
     it.world.runForMs(10_000);
