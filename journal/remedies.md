@@ -50,6 +50,7 @@ The machine must lose its power: a killed process leaves its [record](last-run.m
 | Evidence of a rollback names its cold start. A host stops only if its store has that one, and a host that stops gives up its shards. | The sound nodes, if a second store forms all the same. | None. |
 
 The [record of the last run](last-run.md) could not serve as the note. It starts from the verdict's mark, which a sound disk may not have reached, and it holds entries that a new leader may overwrite.
+It first held only a position. That turned away the newest disks when they were put back after old ones had been tried, since those had reached a later term. So it also holds the log's terms, and speaks only of an earlier state of that very log.
 The note is not heeded for a directory that spans regions, since [they give it back what it lacks](directory-check.md), and a wait would end only in a restore.
 In the simulator that memory at first hid every other sign of an old disk from the tests of those, so a script now asks for it.
 

@@ -43,6 +43,29 @@ final class RetiredFoundersTest {
         });
   }
 
+  /** As the runbook has it. The old disks have reached a later term than the newest ones. */
+  @Test
+  void thatMemoryDoesNotTurnAwayTheNewestDisksAfterOldOnesWereTried() {
+    ScriptedStore.play(
+        (cluster, episodes) -> {
+          List<SimDisk> old = cluster.machines.stream().map(it -> it.disk.copy()).toList();
+          cluster.world.runForMs(3_000);
+          cluster.quiet = true;
+          cluster.world.runForMs(5_000);
+          cluster.machines.forEach(it -> it.halt(false));
+          List<SimDisk> newest = cluster.machines.stream().map(it -> it.disk).toList();
+          OldDirectoryTest.putBack(cluster.machines, old);
+          cluster.world.runForMs(10_000);
+          assertThat(cluster.machines).anyMatch(ScriptedStore::leads);
+
+          cluster.machines.forEach(it -> it.remembersLastDisk = true);
+          OldDirectoryTest.putBack(cluster.machines, newest);
+          cluster.world.runForMs(10_000);
+
+          assertThat(cluster.machines).as(cluster.status()).anyMatch(ScriptedStore::leads);
+        });
+  }
+
   /** Returns all the founders, which are down. */
   private static List<StoreMachine> retireAndPutBack(
       StoreCluster cluster, StoreEpisodes episodes, int retired) {

@@ -35,7 +35,7 @@ final class CatchUpMarker {
       ReplicaStorage disk,
       boolean mayFound,
       boolean unwitnessed,
-      LogPosition held)
+      HeldCommitMemory.Held held)
       throws IOException {
     folder = context.settings().folder();
     file = folder.resolve(NAME);
@@ -45,9 +45,12 @@ final class CatchUpMarker {
     if (unwitnessed && copies.isCopy() && !disk.roster().isOnly(context.self())) {
       LOG.warn("{} is a copy, which may be old, so it counts as empty until it catches up", folder);
       set();
-    } else if (!empty && !reached.reaches(held) && !disk.roster().spansRegions()) {
+    } else if (!empty
+        && held.outgrew(reached, disk.terms.lineage())
+        && !disk.roster().spansRegions()) {
       // A directory that spans regions is given back by them whatever it lacks.
-      LOG.warn("{} is an old copy, for it lacks {}, which this machine has held", folder, held);
+      LOG.warn(
+          "{} is an old copy, for it lacks {}, which this machine has held", folder, held.entry());
       set();
     } else if (empty && !mayFound && !Files.exists(folder.resolve(NEWCOMER))) {
       set();

@@ -71,7 +71,7 @@ final class ReplicaRun {
     context.recorder().endRun();
     context.coldStart().require();
     boolean unwitnessed = context.owner().isUnwitnessed();
-    LogPosition held = context.recorder().heldCommit.read();
+    HeldCommitMemory.Held held = context.recorder().heldCommit.read();
     then(
         () -> {
           ReplicaStorage disk = new ReplicaStorage(context, opener, doubt, this::fail);
@@ -293,7 +293,7 @@ final class ReplicaRun {
     }
     if (member != null && upkeep != null) {
       member.tick();
-      context.recorder().heldCommit.write(disk.heldCommit());
+      context.recorder().heldCommit.write(disk.heldCommit(), disk.terms.lineage());
       upkeep.tick(member, roster().everyone());
       if (!forgettingDamage && !disk.damage.lost().equals(LogPosition.NONE) && member.caughtUp()) {
         forgettingDamage = true;
