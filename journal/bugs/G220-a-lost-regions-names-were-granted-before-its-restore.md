@@ -14,3 +14,5 @@ A new cluster's first restore is excepted: it claims names itself, and nobody el
 **Test** `ForgottenNamesTest`. The planted bugs `G220-…` each remove one part of the fix. On real processes, the 100 of 500 actors that were read between `tern lose` and `tern restore` lived twice, and now none does.
 
 **Cost** If the directory starts cold beside a dead region, new plain names wait for `tern restore`, and not only for `tern lose`. `tern vouch` ends the wait at either stage. A region that was lost before the cold start holds nothing up.
+
+**Since then** `tern vouch` [has been removed](../remedies.md).

@@ -11,3 +11,5 @@
 **Left to try** None for three regions.
 
 **Test** `UnheardWitnessTest#aRegionThatRestartsOnItsOwnDisksConfirmsWhileAnotherIsAway` is marked as expected to fail.
+
+**Since then** `tern vouch` [has been removed](../remedies.md).

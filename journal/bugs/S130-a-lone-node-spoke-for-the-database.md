@@ -19,3 +19,5 @@ Other cases show that two of three go on with no operator, and that `tern vouch`
 
 **Cost** **With PostgreSQL, the last node of a region that has had several confirms nothing** until a second is back, or it is given `tern vouch`. That is so after a drain too,
 so a region of two confirms nothing while either restarts. An opening takes one more round trip within the region.
+
+**Since then** `tern vouch` [has been removed](../remedies.md).

@@ -24,3 +24,5 @@ Nodes that go a few seconds apart cost nothing, down to two. Each change of the 
 **Attacked** On real processes, three of five nodes were lost one by one, and the other two confirmed updates and died with the primary. The three confirmed nothing on a late standby, and the region stopped once one of the two was back. Under load, a rolling restart, an emptied disk, growing to five, two drains and a cold start lost nothing. But three that `tern vouch` had struck off, and that returned alone on a standby from before that word, confirmed old state in both of two runs. That is [S164](S164-witnesses-that-were-struck-off-return.md).
 
 **Test of what is left** `DatabaseGoesBackTest#aRegionOfTwoGoesOnWhileOneOfThemIsDown` is expected to fail.
+
+**Since then** `tern vouch` [has been removed](../remedies.md).

@@ -15,3 +15,5 @@ An old disk cannot be told from that of a node which was merely down, so it does
 **Cost** With PostgreSQL, one witness of three that is away and another that is emptied stop confirmations, until the first is back or the region is given `tern vouch`.
 
 **Attacked** On real processes, the case above confirmed nothing in the 18 s for which it was watched. One witness of three was also emptied during a rolling restart under load, and the region served on and lost nothing.
+
+**Since then** `tern vouch` [has been removed](../remedies.md).

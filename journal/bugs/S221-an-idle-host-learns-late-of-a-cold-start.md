@@ -12,3 +12,5 @@ Open. Nothing is lost, and no answer is wrong.
 **Not tried** Each host could check one epoch in each group every few seconds. An idle cluster would then no longer leave its store at rest.
 
 **Test** `WarmFailoverTest#andSoAreThoseOfAHostThatIsWhollyIdle` is expected to fail.
+
+**Since then** `tern vouch` [has been removed](../remedies.md).

@@ -15,3 +15,5 @@ With two regions, a restart on an old store can thus no longer make a second act
 **Attacked** By reading only, which found nothing.
 
 **Found by** A reviewer who was trying to break the fix of [K7](K7-disks-that-go-back-together.md).
+
+**Since then** `tern vouch` [has been removed](../remedies.md).

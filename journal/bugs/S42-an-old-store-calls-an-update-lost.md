@@ -13,3 +13,5 @@
 **Attacked** By reading only, which found nothing.
 
 **Found by** A reviewer who was trying to break the fix of [K7](K7-disks-that-go-back-together.md).
+
+**Since then** `tern vouch` [has been removed](../remedies.md).

@@ -27,3 +27,5 @@ A case of `SecondLifeTest` now gives `tern vouch`, and one of `MissedAssignments
 With its old timing, the case of `MissedAssignmentsTest` fails in two seeds of three, on its premise that a shard comes back, and on no promise. With the new, it catches its planted bug in all three.
 
 **Found by** A reviewer who was trying to break a neighbouring fix.
+
+**Since then** `tern vouch` [has been removed](../remedies.md).

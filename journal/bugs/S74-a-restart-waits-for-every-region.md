@@ -14,3 +14,5 @@ Tern keeps the moves, so the region waits. `EmptyDisksIT.aDirectoryThatWaitsForA
 **Test** `OneRegionAwayTest`, with Tern's own store and with a database. Its first case fails without the fix. The case of three regions was marked as expected to fail, and now demands the wait, and that it ends with the cut.
 
 **Found by** A reviewer who was trying to break the fix of [S43](S43-the-witness-is-not-heard.md).
+
+**Since then** `tern vouch` [has been removed](../remedies.md).

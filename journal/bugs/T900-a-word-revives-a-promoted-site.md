@@ -7,3 +7,5 @@
 **Fix** A site whose topology or log shows a standby takes the word only once the directory has answered. So such a region stays down if it restarts while it is cut off, until it is reached or promoted.
 
 **Test** `StandbyIT`.
+
+**Since then** `tern vouch` [has been removed](../remedies.md).

@@ -15,3 +15,5 @@ The first fix refused the word at any region with a standby. Once they were on b
 A second word, that nobody has run `tern promote`, was not added: a wrong one forks actors. So a region that restarts while it reaches neither holder confirms nothing until it does.
 
 **Test** `StandbyIT` has the word refused behind a cut. `EmptyDisksIT#aDirectoryThatWaitsForACutOffRegionSaysSoWhileTheRegionsServe` has it taken.
+
+**Since then** `tern vouch` [has been removed](../remedies.md).

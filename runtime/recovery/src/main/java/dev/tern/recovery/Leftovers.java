@@ -18,7 +18,7 @@ import java.util.stream.IntStream;
 public record Leftovers(IntFunction<List<? extends LogSpans>> logs) {
   /** Call it before the promotion. It completes with how many entries the standby took. */
   public CompletableFuture<Long> ship(RecoveryClient envoy, String name, StandbySites sites) {
-    return RetryPolicy.retry(envoy.loop(), "read the topology", envoy::latest)
+    return LostRegions.latest(envoy)
         .thenCompose(
             topology -> {
               Topology.Region region = LostRegions.member(topology, name);

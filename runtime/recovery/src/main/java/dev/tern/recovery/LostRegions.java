@@ -20,7 +20,7 @@ public final class LostRegions {
   public static CompletableFuture<Topology> declare(
       RecoveryClient envoy, String name, RegionFence fence, StandbySites sites) {
     // A region must not be powered off only to find that the directory cannot record its loss.
-    return RetryPolicy.retry(envoy.loop(), "read the topology", envoy::latest)
+    return latest(envoy)
         .thenCompose(
             topology -> {
               List<Topology.Region> named =
@@ -142,6 +142,14 @@ public final class LostRegions {
     return topology.regions().stream()
         .map(it -> open.contains(it) ? change.apply(it) : it)
         .toList();
+  }
+
+  /** The directory may be waiting for a node of the very region that is to be replaced. */
+  static CompletableFuture<Topology> latest(RecoveryClient envoy) {
+    return RetryPolicy.retry(
+        envoy.loop(),
+        "read the topology, for which 'tern status' may ask you to run 'tern gone' first,",
+        envoy::latest);
   }
 
   static Topology.Region member(Topology topology, String name) {

@@ -383,6 +383,6 @@ public final class Promotion {
   }
 
   private static CompletableFuture<Topology> latest(RecoveryClient envoy) {
-    return RetryPolicy.retry(envoy.loop(), "read the topology", envoy::latest);
+    return LostRegions.latest(envoy);
   }
 }
