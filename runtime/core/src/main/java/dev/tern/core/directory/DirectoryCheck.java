@@ -17,7 +17,7 @@ import java.util.stream.Stream;
  * @param position where the log is now. Its round is 0 until the first cold start.
  * @param earlier where each of the latest rounds before this one ended, in this log
  * @param awaited the regions that have yet to answer in full, or, if lost, to be restored
- * @param vouched whether an operator has said that the log has not gone back
+ * @param vouched whether an operator ended the round, as one could up to disk format 7
  */
 public record DirectoryCheck(
     ClaimPosition position, List<ClaimPosition> earlier, List<Awaited> awaited, boolean vouched) {

@@ -130,8 +130,8 @@ public record DirectoryState(Rows rows) {
   }
 
   /**
-   * The later of two topologies. A loss or an operator's word may have let the directory go on from
-   * an old one, and then they are joined in a version that every host will take.
+   * The later of two topologies. A loss may have let the directory go on from an old one, and then
+   * they are joined in a version that every host will take.
    */
   private static Topology merged(Topology standing, Topology known) {
     boolean later = known.version() >= standing.version() && known.keepsRegionsOf(standing);

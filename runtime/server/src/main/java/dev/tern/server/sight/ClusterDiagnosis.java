@@ -209,8 +209,7 @@ final class ClusterDiagnosis {
       if (latest.failuresPerSecond() > Math.max(1, FAILURES_TOLERATED * latest.callsPerSecond())) {
         add(
             WARNING,
-            "%s refuses %.0f of its %.0f calls a second"
-                .formatted(region, latest.failuresPerSecond(), latest.callsPerSecond()),
+            "%s refuses %.0f calls a second".formatted(region, latest.failuresPerSecond()),
             "TernCallsRefused");
       }
     }
