@@ -236,6 +236,11 @@ public abstract class Activation implements PendingWork.Chore {
     return !damaged() && (deferred == null || deferred.size() < MAX_DEFERRED);
   }
 
+  /** How many turns wait for the load. All will run in the one that ends it. */
+  protected final int waitingTurns() {
+    return deferred == null ? 0 : deferred.size();
+  }
+
   /** Whether a turn is under way, or a callback is awaited. */
   protected final boolean inUse() {
     return pins > 0;

@@ -434,6 +434,7 @@ public final class Copy extends Activation {
   @Override
   protected void afterLoad() {
     footprint.read();
+    anteroom.expect(waitingTurns());
     if (standIn != null) {
       shard.missedPushes().unsaved().saved(id(), prefix.version());
       floor.saved(sequencer(), prefix.version());

@@ -21,6 +21,7 @@ final class HeldCalls {
   private static final int SPARE_MS = 200;
 
   private static final long SLICE_NANOS = 1_000_000;
+  private static final int FEW_CALLS = 16;
   private static final int LOOK_AGAIN_MS = 100;
 
   /** Fewer chores than this come round often enough to end the waits in time. */
@@ -39,6 +40,7 @@ final class HeldCalls {
   private final Consumer<CallAttempt> serve;
   private final Runnable look;
   private final ArrayDeque<Held> held = new ArrayDeque<>(0);
+  private int burst;
   private boolean thawing;
   private boolean looking;
   private boolean checkingFence;
@@ -77,11 +79,20 @@ final class HeldCalls {
     viewInDoubt = true;
   }
 
+  /**
+   * Says that so many calls may enter in this turn. If they are many, they are served in slices.
+   */
+  void expect(int calls) {
+    burst = calls > FEW_CALLS ? calls : 0;
+  }
+
   void enter(CallAttempt attempt) {
     boolean needsNoView = attempt.isQuery() && attempt.call().view() == View.CONFIRMED;
     long nowMs = shard.host().loop().millis();
     long news = view.news();
-    boolean delayed = slowCalls().delays(attempt);
+    boolean inBurst = burst > 0 && !needsNoView;
+    burst = Math.max(0, burst - 1);
+    boolean delayed = inBurst || slowCalls().delays(attempt);
     if (!delayed && !copyUnfit() && (needsNoView || (held.isEmpty() && !viewUnfit(news, nowMs)))) {
       serve(attempt, news, nowMs);
       return;
@@ -92,7 +103,7 @@ final class HeldCalls {
     keepOldestInTime();
 
     // One leaves for each that comes, so that the host's intake feels what the calls cost.
-    if (thawing && !worthWaiting() && !slowCalls().delays(held.getFirst().attempt())) {
+    if (thawing && !inBurst && !worthWaiting() && !slowCalls().delays(held.getFirst().attempt())) {
       serveOldest();
     }
     checkFence();

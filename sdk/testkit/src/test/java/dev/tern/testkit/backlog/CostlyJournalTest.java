@@ -120,6 +120,24 @@ final class CostlyJournalTest {
     }
     assertThat(last).isEmpty();
 
+    assertLoopIsNotHeld();
+    assertThat(last).singleElement().isInstanceOf(Answer.Tentative.class);
+  }
+
+  /** Nothing else holds these calls, for the copy is current and its view is whole at once. */
+  @Test
+  void andSoDoesABurstAtAColdCopy() {
+    vaults.evictAway();
+    vaults.slowDownAway();
+    List<Answer> last = List.of();
+    for (int i = 0; i < 250; i++) {
+      last = vaults.submit(vaults.away, VaultRef.Requests.tally(KEY));
+    }
+    assertLoopIsNotHeld();
+    assertThat(last).first().isInstanceOf(Answer.Tentative.class);
+  }
+
+  private void assertLoopIsNotHeld() {
     long longestMs = 0;
     for (long endMs = vaults.world.millis() + 3000; vaults.world.millis() < endMs; ) {
       long beganMs = vaults.world.millis();
@@ -128,8 +146,6 @@ final class CostlyJournalTest {
       vaults.world.runUntil(() -> ran[0], 3000);
       longestMs = Math.max(longestMs, vaults.world.millis() - beganMs);
     }
-
-    assertThat(last).singleElement().isInstanceOf(Answer.Tentative.class);
     assertThat(longestMs).as("ms for which the loop was held").isLessThan(SHORT_WAIT_MS);
   }
 

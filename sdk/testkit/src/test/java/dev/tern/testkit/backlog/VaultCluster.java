@@ -92,6 +92,10 @@ final class VaultCluster {
     awayNode.start();
   }
 
+  void evictAway() {
+    awayNode.evictIdle();
+  }
+
   void pauseAway(long ms) {
     awayNode.process().pause(ms);
   }
