@@ -82,7 +82,7 @@ record HostLoop(
             .withLeaveS(config.host().leaveS());
     Host host = new Host(loop, loop, store, stores.directory(), membership, catalog, settings);
     host.awaitReplicas(caughtUp);
-    HeapPressure.watch(loop, bytes -> host.giveUpMemory(bytes / config.host().loops()));
+    new HeapPressure().watch(loop, bytes -> host.giveUpMemory(bytes / config.host().loops()));
     host.quarantine().setBuildDigest(build.digest());
     // A host that cannot reach the store must not be given shards.
     Runnable start =

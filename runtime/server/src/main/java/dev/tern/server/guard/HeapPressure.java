@@ -6,7 +6,9 @@ import dev.tern.core.port.Loop;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.MemoryType;
+import java.lang.management.MemoryUsage;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.LongConsumer;
 
@@ -30,35 +32,33 @@ public final class HeapPressure {
           .map(MemoryPoolMXBean::getName)
           .toList();
 
-  private final Loop loop;
-  private final GarbageCollectorMXBean collector;
-  private final LongConsumer tooFull;
-  private long collections;
+  private final List<GarbageCollectorMXBean> collectors =
+      ManagementFactory.getPlatformMXBeans(GarbageCollectorMXBean.class).stream()
+          .filter(it -> NAMES.contains(it.getName()))
+          .toList();
 
-  private HeapPressure(Loop loop, GarbageCollectorMXBean collector, LongConsumer tooFull) {
-    this.loop = loop;
-    this.collector = collector;
-    this.tooFull = tooFull;
-    this.collections = collector.getCollectionCount();
-  }
+  private long collections = collectors.isEmpty() ? 0 : collectors.getFirst().getCollectionCount();
 
   /** {@code tooFull} is given the bytes on the loop, for as long as that runs. */
-  public static void watch(Loop loop, LongConsumer tooFull) {
-    ManagementFactory.getPlatformMXBeans(GarbageCollectorMXBean.class).stream()
-        .filter(it -> NAMES.contains(it.getName()))
-        .forEach(it -> new HeapPressure(loop, it, tooFull).look());
+  public void watch(Loop loop, LongConsumer tooFull) {
+    loop.scheduleMs(LOOK_EVERY_MS, () -> watch(loop, tooFull));
+    long bytes = takeExcessBytes();
+    if (bytes > 0) {
+      tooFull.accept(bytes);
+    }
   }
 
-  private void look() {
-    loop.scheduleMs(LOOK_EVERY_MS, this::look);
-    long count = collector.getCollectionCount();
-    if (count != collections && collector.getLastGcInfo() instanceof GcInfo last) {
-      collections = count;
-      long liveBytes =
-          HEAP_POOLS.stream().mapToLong(it -> last.getMemoryUsageAfterGc().get(it).getUsed()).sum();
-      if (liveBytes > AMPLE_BYTES) {
-        tooFull.accept(liveBytes - AMPLE_BYTES);
+  /** 0 unless there has been such a collection since this was last asked. */
+  long takeExcessBytes() {
+    for (GarbageCollectorMXBean collector : collectors) {
+      long count = collector.getCollectionCount();
+      if (count != collections && collector.getLastGcInfo() instanceof GcInfo last) {
+        collections = count;
+        Map<String, MemoryUsage> after = last.getMemoryUsageAfterGc();
+        long liveBytes = HEAP_POOLS.stream().map(after::get).mapToLong(MemoryUsage::getUsed).sum();
+        return Math.max(0, liveBytes - AMPLE_BYTES);
       }
     }
+    return 0;
   }
 }

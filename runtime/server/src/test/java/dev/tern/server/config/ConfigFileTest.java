@@ -119,4 +119,12 @@ class ConfigFileTest {
         .isInstanceOf(BadConfig.class)
         .hasMessageContaining("at least 528 MiB");
   }
+
+  @Test
+  void workInHandGetsOnlyWhatASmallHeapLeaves() throws IOException {
+    HostConfig host = read(LEAST + "host.loops = 2\nhost.memory_mib = 240").host();
+
+    assertThat(host.workBytes(400L << 20) >> 20).isEqualTo(136);
+    assertThat(host.workBytes(4096L << 20) >> 20).isEqualTo(240);
+  }
 }

@@ -59,6 +59,12 @@ class FullHeapTest {
   }
 
   @Test
+  void hostsAreToldWhatAWholeCollectionLeavesBeyondThreeFifthsOfTheHeap() throws IOException {
+    assertThat(outputOf(CrowdedHeap.class, "-Xmx200m"))
+        .containsSubsequence("roomy: 0 MiB", "crowded: 1");
+  }
+
+  @Test
   void aStaticFieldThatFillsTheHeapIsNamed() throws IOException {
     assertThat(outputOf(StaticLeak.class, "-Xmx128m"))
         .contains("The static field dev.tern.server.guard.Habit$Cache.ENTRIES holds about");
@@ -77,6 +83,24 @@ class FullHeapTest {
     command.addAll(List.of("-cp", System.getProperty("java.class.path"), main.getName()));
     Process program = new ProcessBuilder(command).redirectErrorStream(true).start();
     return new String(program.getInputStream().readAllBytes(), UTF_8);
+  }
+
+  /** Keeps half of the heap, and then about 15 MiB more than three fifths. */
+  static final class CrowdedHeap {
+    private static final List<byte[]> KEPT = new ArrayList<>();
+
+    static void main() {
+      HeapPressure pressure = new HeapPressure();
+      for (int mib : new int[] {100, 131}) {
+        while (KEPT.size() < mib * 256) {
+          KEPT.add(new byte[4096 - 16]);
+        }
+        System.gc();
+
+        System.out.println(
+            (mib == 100 ? "roomy: " : "crowded: ") + (pressure.takeExcessBytes() >> 20) + " MiB");
+      }
+    }
   }
 
   /** Runs that copy a state of 16 MiB again and again, and keep one copy. */

@@ -122,6 +122,18 @@ final class BulkImportTest {
     assertWorkKeptToItsRoom();
   }
 
+  @Test
+  void aSmallHostTakesWhatALargeOnePushesOnlyAsFastAsItSaves() {
+    SimRegion large = cluster.start(new RegionShape("large", 1, 1, 1, 1 << 30));
+    assertThat(cluster.awaitReady(20_000)).isTrue();
+    run(12_000);
+    untilConfirmed(
+        large.connect(CallerSettings.defaults()),
+        i -> GranaryRef.Requests.fill(large.mintedKey(i), STATE_BYTES));
+    untilConfirmed(abroad, i -> GranaryRef.Requests.size(large.mintedKey(i)));
+    assertWorkKeptToItsRoom();
+  }
+
   /** The updates of large actors run together, just before their commit. */
   @Test
   void singleInstanceActorsThatWereLetInWhileSmallGrowOnlyAsFastAsTheyAreSaved() {
@@ -209,7 +221,7 @@ final class BulkImportTest {
   private final class SmallHosts implements Wiring {
     @Override
     public HostSettings settings(HostSettings defaults) {
-      return defaults.withWorkBytes(WORK_BYTES);
+      return defaults.withWorkBytes(defaults.memoryBytes());
     }
 
     @Override
