@@ -101,7 +101,32 @@ final class CommandFenceTest {
    *
    * @param running a line for each time that it is asked which instances run; then none does
    */
+  @Test
+  void theExampleForANodeFailsUnlessItHasFoundItsMachineAndSeenItStop() throws IOException {
+    cutPowerByExample("i-1", 0);
+    assertThat(folder.resolve("asked"))
+        .content()
+        .containsSubsequence(
+            "private-ip-address,Values=10.2.0.3",
+            "--skip-os-shutdown --no-hibernate --instance-ids i-1",
+            "wait instance-stopped --instance-ids i-1");
+
+    assertThatThrownBy(() -> cutPowerByExample("", 0)).hasMessageContaining("is not fenced");
+    assertThatThrownBy(() -> cutPowerByExample("i-1", 1)).hasMessageContaining("is not fenced");
+  }
+
+  private void cutPowerByExample(String found, int waitStatus) throws IOException {
+    Path program = withStandIn(EXAMPLE.resolveSibling("ec2-node.sh"), found, "", waitStatus);
+    new CommandFence("game", new FenceConfig(null, program, AMPLE))
+        .cutPower(new Address("oregon", "10.2.0.3", 7100, 0));
+  }
+
   private Path example(String all, String running, int waitStatus) throws IOException {
+    return withStandIn(EXAMPLE, all, running, waitStatus);
+  }
+
+  private Path withStandIn(Path example, String all, String running, int waitStatus)
+      throws IOException {
     Files.writeString(folder.resolve("running"), running + "\n");
     Files.writeString(folder.resolve("asked"), "");
     script(
@@ -116,7 +141,7 @@ final class CommandFenceTest {
         esac
         """
             .formatted(all, waitStatus));
-    return script("example", "PATH=${0%/*}:$PATH exec '" + EXAMPLE + "' \"$@\"");
+    return script("example", "PATH=${0%/*}:$PATH exec '" + example + "' \"$@\"");
   }
 
   private void assertNotFenced(@Nullable Path program, Duration limit, String why) {
