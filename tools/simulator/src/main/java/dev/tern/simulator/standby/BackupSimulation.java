@@ -15,6 +15,7 @@ import dev.tern.testkit.simulation.PassingFaults;
 import dev.tern.testkit.simulation.SeedReport;
 import dev.tern.testkit.world.World;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -228,18 +229,42 @@ public final class BackupSimulation {
     next.cluster.succeed(manifest.topology().regions().size());
     manifest.regionNames().forEach(name -> next.cluster.start(shape(name)));
     next.awaitServing();
+    if (world.chance(0.4)) {
+      hinderRestore(next, taken);
+    }
+    if (next.topology().awaitsBackup()) {
+      StandbyCluster.Command command = beginRestore(next, taken);
+      world.runUntil(command.outcome()::isDone, COMMAND_MS);
+      next.finish(command);
+    }
+    return next;
+  }
+
+  /** Two commands race through faults. Each may fail or be killed, at any step. */
+  private void hinderRestore(StandbyCluster next, Taken taken) {
+    world.count("backups: a restore was hindered");
+    next.cluster.regions().forEach(StandbyCluster::clientOf);
+    List<StandbyCluster.Command> commands = new ArrayList<>();
+    for (int i = 0; i < 2; i++) {
+      commands.add(beginRestore(next, taken));
+      world.runForMs(world.random().nextLong(5000));
+    }
+    long calmInMs = PassingFaults.unleash(next.cluster);
+    world.runForMs(calmInMs + world.random().nextLong(20_000));
+    commands.forEach(it -> it.process().kill());
+    world.runForMs(10_000);
+    next.awaitServing();
+  }
+
+  private StandbyCluster.Command beginRestore(StandbyCluster next, Taken taken) {
     SimRegion heir = next.any(next.cluster.regions());
     List<Restore.Source> sources = List.of(Restore.Source.verified(taken.folder()));
-    StandbyCluster.Command command =
-        next.start(
-            heir,
-            (envoy, _) ->
-                new Restore(envoy, "tern-2", sources, heir.name(), Set.of())
-                    .run(line -> world.trace(() -> "COMMAND " + line))
-                    .thenApply(_ -> next.topology()));
-    world.runUntil(command.outcome()::isDone, COMMAND_MS);
-    next.finish(command);
-    return next;
+    return next.start(
+        heir,
+        (envoy, _) ->
+            new Restore(envoy, "tern-2", sources, heir.name(), Set.of())
+                .run(line -> world.trace(() -> "COMMAND " + line))
+                .thenApply(_ -> next.topology()));
   }
 
   private void audit(StandbyCluster restored, Set<Integer> owed) {
