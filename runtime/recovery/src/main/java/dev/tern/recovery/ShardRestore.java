@@ -19,7 +19,6 @@ import dev.tern.core.trade.TradeRecord;
 import dev.tern.recovery.BackupSelection.Branch;
 import dev.tern.recovery.BackupSelection.Reading;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -39,52 +38,6 @@ final class ShardRestore {
   private static final int ACTORS_AT_ONCE = 256;
   private static final int ACTORS_AT_ONCE_BYTES = 1 << 20;
 
-  /** Within a generation, an actor is first handed over and only then resident. */
-  private static final Comparator<Relic> BY_MOVES =
-      Comparator.<Relic>comparingLong(it -> it.sighting().location().generation())
-          .thenComparing(it -> it.sighting().kind());
-
-  /** An accepted loss has taken versions back. Of two that are level, stopped disks have more. */
-  private static final Comparator<Relic> BY_CONTENTS =
-      Comparator.<Relic>comparingLong(it -> it.snapshot().acceptedLosses())
-          .thenComparingLong(it -> it.snapshot().version(it.sighting().actor()))
-          .thenComparingLong(it -> it.snapshot().clockS())
-          .thenComparing(it -> it.rank() == Relic.UNKNOWN_AGE);
-
-  /**
-   * A state that an actor could go on from, and the topology under which it was read.
-   *
-   * @param rank that of its backup, unless it is from disks that may have gone back
-   */
-  private record Relic(
-      LocationReport sighting, ShardBackup snapshot, Topology then, Branch branch, int rank) {
-    static final int UNKNOWN_AGE = -1;
-
-    Relic(LocationReport sighting, Reading in) {
-      this(
-          sighting,
-          in.snapshot(),
-          in.manifest().topology(),
-          in.branch(),
-          in.manifest().mayBeStale(in.region()) ? UNKNOWN_AGE : in.source().rank());
-    }
-
-    boolean isLaterThan(Relic other) {
-      boolean ranked = rank != UNKNOWN_AGE && other.rank != UNKNOWN_AGE;
-      return BY_MOVES
-              .thenComparingInt(it -> ranked ? it.rank : 0)
-              .thenComparing(BY_CONTENTS)
-              .compare(this, other)
-          > 0;
-    }
-
-    String regionName() {
-      return then.region(sighting.location().region()) instanceof Topology.Region it
-          ? it.name()
-          : "";
-    }
-  }
-
   /** A lost region's copy of an actor, and the snapshot that it is in. */
   private record LeftCopy(StoppedCopy copy, ShardBackup snapshot) {}
 
@@ -94,7 +47,7 @@ final class ShardRestore {
     final List<Witness> witnesses = new ArrayList<>(2);
     final List<LocationReport> past = new ArrayList<>(1);
     final List<LeftCopy> copies = new ArrayList<>(0);
-    @Nullable Relic relic;
+    @Nullable BackedUpState saved;
   }
 
   /** A surviving region, and what it is to be sent. */
@@ -166,8 +119,10 @@ final class ShardRestore {
         dossierOf(sighting).past.add(sighting);
       }
       if (dossiers.get(sighting.actor()) instanceof Dossier known
-          && !(givenUp && known.relic instanceof Relic other && reading.predates(other.then()))) {
-        offer(new Relic(sighting, reading));
+          && !(givenUp
+              && known.saved instanceof BackedUpState other
+              && reading.predates(other.then()))) {
+        offer(new BackedUpState(sighting, reading));
       }
     }
     if (reading.manifest().stopped()
@@ -216,11 +171,11 @@ final class ShardRestore {
             () ->
                 dossiers.forEach(
                     (actor, dossier) -> {
-                      if (dossier.relic instanceof Relic relic
-                          && relic.branch() == Branch.GIVEN_UP
+                      if (dossier.saved instanceof BackedUpState saved
+                          && saved.branch() == Branch.GIVEN_UP
                           && RestoreDecision.of(topology, dossier.living, dossier.past)
                               instanceof RestoreDecision.Stranded) {
-                        trades.addGivenUp(actor, relic.snapshot().tradeRecords(actor));
+                        trades.addGivenUp(actor, saved.snapshot().tradeRecords(actor));
                       }
                     }));
   }
@@ -244,7 +199,7 @@ final class ShardRestore {
         if (last.region() != reading.region()
             && last.era() == then.location().era()
             && last.generation() >= then.location().generation()) {
-          offer(new Relic(then, reading));
+          offer(new BackedUpState(then, reading));
         }
       }
     }
@@ -333,15 +288,19 @@ final class ShardRestore {
                     .forEach(
                         it ->
                             offer(
-                                new Relic(
-                                    it, snapshot, topology, Branch.MAIN, Relic.UNKNOWN_AGE))));
+                                new BackedUpState(
+                                    it,
+                                    snapshot,
+                                    topology,
+                                    Branch.MAIN,
+                                    BackedUpState.UNKNOWN_AGE))));
   }
 
-  private void offer(Relic relic) {
-    Dossier dossier = dossierOf(relic.sighting());
-    if (relic.sighting().holdsState()
-        && (dossier.relic == null || relic.isLaterThan(dossier.relic))) {
-      dossier.relic = relic;
+  private void offer(BackedUpState saved) {
+    Dossier dossier = dossierOf(saved.sighting());
+    if (saved.sighting().holdsState()
+        && (dossier.saved == null || saved.isLaterThan(dossier.saved))) {
+      dossier.saved = saved;
     }
   }
 
@@ -374,12 +333,12 @@ final class ShardRestore {
         publish(actor, dossier, at);
       }
       case RestoreDecision.Stranded(Location lastKnown)
-          when dossier.relic instanceof Relic relic -> {
-        Witness home = homeFor(relic);
+          when dossier.saved instanceof BackedUpState saved -> {
+        Witness home = homeFor(saved);
         Location at = lastKnown.restoredIn(home.region.id(), topology.era());
-        relic.snapshot().outcomes(relic.sighting(), at.era()).forEach(home.memories::add);
-        relic.snapshot().tradeRecords(actor).forEach(home.memories::add);
-        revive(relic, home, at, trades);
+        saved.snapshot().outcomes(saved.sighting(), at.era()).forEach(home.memories::add);
+        saved.snapshot().tradeRecords(actor).forEach(home.memories::add);
+        revive(saved, home, at, trades);
         home.copies.addAll(copiesToSettle(dossier));
         tally = tally.plus(new Restore.Tally(1, 0, 0));
         publish(actor, dossier, at);
@@ -408,16 +367,18 @@ final class ShardRestore {
 
   private static @Nullable Erasure erasureAfter(ActorId actor, Dossier dossier, Erasures erasures) {
     Set<Erasure> recorded =
-        dossier.relic instanceof Relic relic ? relic.snapshot().erasuresOf(actor) : Set.of();
+        dossier.saved instanceof BackedUpState saved
+            ? saved.snapshot().erasuresOf(actor)
+            : Set.of();
     return erasures.after(actor, recorded).orElse(null);
   }
 
-  private void revive(Relic relic, Witness home, Location at, TradeLedger trades) {
-    ActorId actor = relic.sighting().actor();
-    ShardBackup from = relic.snapshot();
+  private void revive(BackedUpState saved, Witness home, Location at, TradeLedger trades) {
+    ActorId actor = saved.sighting().actor();
+    ShardBackup from = saved.snapshot();
     var missed =
         new MissedTrades(
-            actor, trades, relic.sighting().location(), from.version(actor), from.trades(actor));
+            actor, trades, saved.sighting().location(), from.version(actor), from.trades(actor));
     missed.report(progress);
     missedTrades.put(actor, missed);
     if (missed.toRedo().isEmpty()) {
@@ -440,17 +401,17 @@ final class ShardRestore {
     return dossier.copies.stream()
         .filter(
             it ->
-                dossier.relic instanceof Relic relic
-                    ? relic.snapshot() == it.snapshot()
+                dossier.saved instanceof BackedUpState saved
+                    ? saved.snapshot() == it.snapshot()
                     : topology.awaitsDirectory() && !it.copy().journal().isEmpty())
         .toList();
   }
 
-  private Witness homeFor(Relic relic) {
+  private Witness homeFor(BackedUpState saved) {
     return survivors.stream()
         .filter(
             it ->
-                it.region.name().equals(relic.regionName())
+                it.region.name().equals(saved.regionName())
                     && it.region.standing() == Topology.Standing.ACTIVE)
         .findAny()
         .orElse(heir);
