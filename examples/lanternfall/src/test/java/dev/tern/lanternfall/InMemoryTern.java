@@ -10,6 +10,7 @@ import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.api.spi.Request;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
@@ -74,6 +75,12 @@ record InMemoryTern(Map<String, byte[]> states, RandomGenerator random, String k
     } catch (Exception e) {
       return CompletableFuture.failedFuture(e);
     }
+  }
+
+  /** No call takes any time here. */
+  @Override
+  public TaskContext within(Duration limit) {
+    return this;
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.tern.api;
 
 import dev.tern.api.spi.TradePart;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -11,6 +12,9 @@ import java.util.random.RandomGenerator;
  * The way from a task, a static method that awaits actors, to those actors. A task that is retried
  * is told the same answers in the same order, and mints the same keys, so it carries on where it
  * stopped. It may be used only on the thread that starts the task and completes its calls.
+ *
+ * <p>The task is told only final answers. A query that gets none, an update that is lost and work
+ * that throws anything but {@link Rejected} are tried again, and their futures wait meanwhile.
  */
 public interface TaskContext extends Tern {
   /** The key of the actor that the task was called on. */
@@ -27,19 +31,27 @@ public interface TaskContext extends Tern {
 
   /**
    * Runs work that blocks, such as a query or a web request, on a thread of its own. The future
-   * completes on the task's thread, so calls may be chained to it. A task that is retried may do
-   * the work again, so make that harmless. Once an update rests on its result, a retry is given
-   * that result if it is null, a Boolean, an Integer, a Long, a String or a byte array, and is
-   * stored in 8 MiB. If the work throws, the future fails in every run with a copy of that
-   * exception, which has its class, message, fields and causes but no stack trace. One that holds
-   * more than plain values is replaced by a {@link WorkFailed}.
+   * completes on the task's thread, so calls may be chained to it. The work is tried until it
+   * returns or throws {@link Rejected}, and that ending is logged. A crash before then has it done
+   * again, so make that harmless.
+   *
+   * <p>The result may be a number, text, a time, an enum, or a record, array or collection of
+   * these, in 8 MiB. The future is given a copy of it.
    */
   <T> CompletableFuture<T> blocking(Callable<T> work);
 
   /**
+   * The same context, through which each query, trade or piece of work has so long to succeed in.
+   * After that its future fails with {@link TimedOut}. An update or a trade that may yet be applied
+   * does not time out.
+   */
+  TaskContext within(Duration limit);
+
+  /**
    * Applies updates of up to 16 different single-instance actors, all or none. No call sees some of
-   * them without the others. The future fails with {@link Rejected} if any part is rejected, and
-   * with {@link Lost} if an actor was busy or out of reach for a second.
+   * them without the others. The future fails with {@link Rejected} if any part is rejected. If an
+   * actor is busy or out of reach for a second, the trade is tried again. But a task that has done
+   * nothing else then ends, and its caller is told {@link Lost}.
    *
    * <p>The first part's actor decides, and is never locked. The others are locked until they hear
    * from it, so in a partition until that heals.

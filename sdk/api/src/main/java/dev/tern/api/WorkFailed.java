@@ -3,8 +3,9 @@ package dev.tern.api;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stands for an exception of {@linkplain TaskContext#blocking blocking work} that holds more than a
- * task's log can. Every run of the task is told this in its place, the first too.
+ * Stands for an exception of {@linkplain TaskContext#blocking blocking work} in the log of a task
+ * that began under disk format 7 or older, where it held more than plain values. No other task is
+ * told one.
  */
 public final class WorkFailed extends RuntimeException {
   private static final long serialVersionUID = 1;

@@ -73,6 +73,9 @@ final class BlockingCheck implements TaskListener {
     if (event.getKind() == TaskEvent.Kind.ANALYZE && event.getTypeElement() != null) {
       reached.clear();
       findActors(event.getTypeElement(), event.getTypeElement());
+      if (trees.getPath(event.getTypeElement()) instanceof TreePath path) {
+        new WorkResultCheck(environment).scan(path, null);
+      }
     }
   }
 

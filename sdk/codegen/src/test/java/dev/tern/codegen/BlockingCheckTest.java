@@ -19,6 +19,21 @@ class BlockingCheckTest {
       static long nap() { try { Thread.sleep(5); } catch (InterruptedException _) {} return 1; }
       """;
 
+  private static final String WORK =
+      """
+      @Query long level() { return 1; }
+      sealed interface Outcome {}
+      record Charge(String id, int[] cents, java.time.Instant at, List<Charge> parts) implements Outcome {}
+      record Reply(java.net.URI from) implements Outcome {}
+      record Box<T>(T content) {}
+      static class Helper {
+        <T> Object ask(TaskContext c, java.util.concurrent.Callable<T> any) {
+          var asked = c.within(java.time.Duration.ofSeconds(1)).blocking(%s);
+          return asked;
+        }
+      }
+      """;
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -50,5 +65,37 @@ class BlockingCheckTest {
       })
   void whatOnlyLooksLikeOneIsNot(String body) {
     assertThat(Compilation.ofHero(HERO.formatted(body)).complaints()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          () -> new StringBuilder()                       | StringBuilder
+          Thread::currentThread                           | Thread
+          () -> List.of(new TreeMap<String, Long>())      | TreeMap
+          () -> new Reply(null)                           | URI
+          () -> (Outcome) null                            | URI
+          () -> new Box<>(new Thread[0])                  | Thread
+          """)
+  void workWhoseResultNoLogCanHoldIsRefusedInAnyMethod(String work, String flaw) {
+    assertThat(Compilation.ofHero(WORK.formatted(work)).complaints())
+        .singleElement()
+        .asString()
+        .contains("log cannot hold", flaw, "record");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "() -> { return null; }",
+        "() -> { throw new Rejected(\"no\"); }",
+        "() -> new Charge(\"c\", new int[0], null, List.of())",
+        "() -> Map.of(java.time.DayOfWeek.MONDAY, new Box<>(Optional.of(1.5)))",
+        "any"
+      })
+  void otherWorkIsNot(String work) {
+    assertThat(Compilation.ofHero(WORK.formatted(work)).complaints()).isEmpty();
   }
 }

@@ -26,6 +26,7 @@ public final class HostStats {
     TASK,
     TASK_RESUMED,
     TASK_WORK_REDONE,
+    TASK_CALL_TIMED_OUT,
     TASK_DIVERGED,
     TASK_STRANDED,
     TASK_MISADDRESSED,

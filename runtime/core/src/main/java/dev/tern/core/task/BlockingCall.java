@@ -1,16 +1,13 @@
 package dev.tern.core.task;
 
-import dev.tern.api.Refused;
 import dev.tern.api.Rejected;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
-import dev.tern.api.spi.RunStopped;
-import dev.tern.api.spi.Utf8;
-import dev.tern.core.Limits;
-import dev.tern.core.MemoryErrors;
+import dev.tern.api.spi.Target;
 import dev.tern.core.port.Loop;
-import dev.tern.core.state.ActorFailures;
+import dev.tern.core.task.WorkResults.Tag;
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -19,20 +16,24 @@ import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * A task's blocking work, seen as a call. The log holds a result exactly or not at all, and then a
- * retry does the work again. It holds every failure, since even the first run is told only that
- * much of one. Disk format 5 logged some failures as in doubt, and their work is done again too.
+ * A task's blocking work, seen as a call. A result or a {@link Rejected} is its last word, and is
+ * answered as confirmed, with the bytes for the log. Even the first run is told what those bytes
+ * hold. Any other exception may pass, and is answered as in doubt.
+ *
+ * <p>A result that the log cannot hold has no bytes, and a later run does the work again.
  */
 final class BlockingCall<T> {
-  private static final int THROWN = 6;
+  private static final Logger LOG = LoggerFactory.getLogger(BlockingCall.class);
 
-  /** What the task's code is told, and its form in the log if it has one. */
-  private record Ending(
-      @Nullable Object result, @Nullable Throwable thrown, byte @Nullable [] bytes) {}
+  private static final String NO_ROOM = "too much blocking work is under way";
 
-  final CompletableFuture<T> future;
+  private record Ending(@Nullable Object result, @Nullable Throwable thrown, Answer answer) {}
+
+  final CompletableFuture<T> future = new CompletableFuture<>();
   private final Loop loop;
   private final ClassLoader application;
 
@@ -43,12 +44,7 @@ final class BlockingCall<T> {
   private @Nullable Ending ending;
 
   BlockingCall(
-      Loop loop,
-      ClassLoader application,
-      Function<Throwable, String> reporter,
-      Callable<T> work,
-      CompletableFuture<T> future) {
-    this.future = future;
+      Loop loop, ClassLoader application, Function<Throwable, String> reporter, Callable<T> work) {
     this.loop = loop;
     this.application = application;
     this.reporter = reporter;
@@ -56,62 +52,48 @@ final class BlockingCall<T> {
   }
 
   void start(Consumer<Answer> then) {
+    Consumer<Ending> end =
+        it -> {
+          ending = it;
+          then.accept(it.answer());
+        };
     Runnable errand =
         () -> {
           try {
-            T result = work.call();
-            loop.execute(
-                () -> {
-                  ending = new Ending(result, null, encodeResult(result));
-                  then.accept(new Answer.Confirmed(0, null));
-                });
+            Ending last = lastWord();
+            loop.execute(() -> end.accept(last));
           } catch (Throwable e) {
-            failed(unwrapRejection(e), then);
+            loop.execute(
+                () -> end.accept(failure(e, "in blocking work, " + reporter.apply(e))));
           }
         };
     if (!loop.offload(errand)) {
-      failed(new Refused(Answer.Cause.OVERLOADED, "too much blocking work is under way"), then);
+      loop.execute(() -> end.accept(failure(new IllegalStateException(NO_ROOM), NO_ROOM)));
     }
   }
 
-  /** Work that waits for a future gets that future's rejection in a wrapper. */
-  private static Throwable unwrapRejection(Throwable thrown) {
-    return (thrown instanceof CompletionException || thrown instanceof ExecutionException)
-            && thrown.getCause() instanceof Rejected it
-        ? it
-        : thrown;
+  /** Whether a logged answer says how the work ended, so that it need not be done again. */
+  static boolean isHeldBy(Answer logged) {
+    return logged.equals(Target.TIMED_OUT)
+        || (logged instanceof Answer.Confirmed it && it.result() != null);
   }
 
-  /** What the code is told that the work threw, unless that was its last word. */
-  @Nullable Throwable passingFailure() {
-    Throwable thrown = Objects.requireNonNull(ending).thrown();
-    return thrown instanceof Rejected ? null : thrown;
+  /** Whether an answer is an exception that may pass, as disk formats up to 7 logged them. */
+  boolean failedBy(Answer logged) {
+    return logged instanceof Answer.InDoubt
+        || (logged instanceof Answer.Confirmed it
+            && it.result() instanceof byte[] bytes
+            && thrownIn(bytes) instanceof Throwable thrown
+            && !(thrown instanceof Rejected));
   }
 
-  /** What the log is to hold of the ending. */
-  Answer inLog() {
-    return new Answer.Confirmed(0, Objects.requireNonNull(ending).bytes());
-  }
-
-  /** Takes over an earlier run's ending, or returns false if the work must be done again. */
-  boolean recall(Answer logged) {
-    if (!(logged instanceof Answer.Confirmed it && it.result() instanceof byte[] bytes)) {
-      return false;
-    }
-    ending = decode(bytes);
-    return true;
-  }
-
-  /** Whether an earlier run's code was told that the work threw. */
-  static boolean threw(Answer logged) {
-    return !(logged instanceof Answer.Confirmed it)
-        || (it.result() instanceof byte[] bytes && bytes[0] == THROWN);
-  }
-
-  /** Tells the task's code. */
-  @SuppressWarnings("unchecked") // The same work gave this very value, in this run or an earlier.
-  void tell() {
-    Ending it = Objects.requireNonNull(ending);
+  /** Tells the task's code. Throws if this build cannot read a logged result. */
+  @SuppressWarnings("unchecked") // The same work gave this value, in this run or an earlier.
+  void tell(Answer answer) {
+    Ending it =
+        answer.equals(Target.TIMED_OUT)
+            ? new Ending(null, Target.failureOf(answer), answer)
+            : ending != null ? ending : read((Answer.Confirmed) answer);
     if (it.thrown() == null) {
       future.complete((T) it.result());
     } else {
@@ -119,86 +101,62 @@ final class BlockingCall<T> {
     }
   }
 
-  private void failed(Throwable cause, Consumer<Answer> then) {
-    byte[] copy = ExceptionBytes.write(cause, application);
-    // The node's guards must see these as they are.
-    Throwable told =
-        cause instanceof RunStopped || MemoryErrors.within(cause) != null
-            ? cause
-            : ExceptionBytes.read(copy, application);
-    Ending failure =
-        new Ending(
-            null,
-            Objects.requireNonNull(told),
-            new Output().writeByte(THROWN).writeBytes(copy).toBytes());
-    loop.execute(
-        () -> {
-          ending = failure;
-          then.accept(answerTo(cause));
-        });
-  }
-
-  /** Only a {@link Rejected} is the work's last word. A retry may fare better with the rest. */
-  private Answer answerTo(Throwable cause) {
-    return switch (cause) {
-      case Rejected it -> ActorFailures.rejection(it);
-      case Refused _ -> new Answer.InDoubt("blocking work was refused: " + cause.getMessage());
-      default -> new Answer.InDoubt("in blocking work, " + reporter.apply(cause));
-    };
-  }
-
-  /** Null for a type that the log cannot hold, and for more than one of its steps may. */
-  private static byte @Nullable [] encodeResult(@Nullable Object result) {
-    return encode(result) instanceof byte[] bytes && bytes.length <= Limits.RESULT_BYTES
-        ? bytes
-        : null;
-  }
-
-  private static byte @Nullable [] encode(@Nullable Object result) {
-    Output out = new Output();
-    return switch (result) {
-      // These are not even copied, since the copy alone could fill the heap.
-      case String it when it.length() > Limits.RESULT_BYTES -> null;
-      case byte[] it when it.length > Limits.RESULT_BYTES -> null;
-      case null -> out.writeByte(0).toBytes();
-      case Boolean it -> out.writeByte(1).writeBoolean(it).toBytes();
-      case Integer it -> out.writeByte(2).writeInt(it).toBytes();
-      case Long it -> out.writeByte(3).writeLong(it).toBytes();
-      case String it when Utf8.canEncode(it) -> out.writeByte(4).writeString(it).toBytes();
-      case byte[] it -> out.writeByte(5).writeBytes(it).toBytes();
-      case String it -> {
-        out.writeByte(7);
-        it.chars().forEach(out::writeVarLong);
-        yield out.toBytes();
+  private Ending lastWord() throws Exception {
+    try {
+      return returned(work.call());
+    } catch (Rejected e) {
+      return rejected(e);
+    } catch (CompletionException | ExecutionException e) {
+      // Work that waits for a future gets that future's rejection in a wrapper.
+      if (e.getCause() instanceof Rejected it) {
+        return rejected(it);
       }
-      default -> null;
-    };
+      throw e;
+    }
   }
 
-  private Ending decode(byte[] bytes) {
+  private Ending returned(@Nullable Object result) {
+    String flaw;
+    try {
+      byte[] bytes = WorkResults.write(result);
+      Ending copy = read(new Answer.Confirmed(0, bytes));
+      if (Objects.deepEquals(copy.result(), result)
+          || Arrays.equals(WorkResults.write(copy.result()), bytes)) {
+        return copy;
+      }
+      flaw = "a constructor changes it as it is read back";
+    } catch (RuntimeException e) {
+      flaw = e.getMessage();
+    }
+    LOG.warn(
+        "The result of a task's blocking work cannot be logged, so a retry would do the work"
+            + " again: {}",
+        flaw);
+    return new Ending(result, null, new Answer.Confirmed(0, null));
+  }
+
+  private Ending rejected(Rejected thrown) {
+    Output out = Tag.THROWN.begin(new Output());
+    return read(
+        new Answer.Confirmed(
+            0, out.writeBytes(ExceptionBytes.write(thrown, application)).toBytes()));
+  }
+
+  private static Ending failure(Throwable thrown, String reason) {
+    return new Ending(null, thrown, new Answer.InDoubt(reason));
+  }
+
+  private Ending read(Answer.Confirmed answer) {
+    byte[] bytes = Objects.requireNonNull(answer.result());
+    return thrownIn(bytes) instanceof Throwable thrown
+        ? new Ending(null, thrown, answer)
+        : new Ending(WorkResults.read(bytes, application), null, answer);
+  }
+
+  private @Nullable Throwable thrownIn(byte[] bytes) {
     Input in = new Input(bytes);
-    int kind = in.readByte();
-    if (kind == THROWN) {
-      return new Ending(null, ExceptionBytes.recall(in.readBytes(), application), bytes);
-    }
-    Object result =
-        switch (kind) {
-          case 1 -> in.readBoolean();
-          case 2 -> in.readInt();
-          case 3 -> in.readLong();
-          case 4 -> in.readString();
-          case 5 -> in.readBytes();
-          case 7 -> readChars(in);
-          default -> null;
-        };
-    return new Ending(result, null, bytes);
-  }
-
-  private static String readChars(Input in) {
-    StringBuilder text = new StringBuilder();
-    while (in.remaining() > 0) {
-      text.append((char) in.readVarInt());
-    }
-    return text.toString();
+    return in.readByte() == Tag.THROWN.ordinal()
+        ? ExceptionBytes.recall(in.readBytes(), application)
+        : null;
   }
 }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tern.api.Rejected;
 import dev.tern.api.WorkFailed;
+import dev.tern.core.state.ActorFailures;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -23,18 +24,16 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An exception as a task's log holds it: its class, message, fields and causes, but no stack trace.
- * A constant is held by its name. Only exceptions and plain values are read back, so the bytes can
- * bring no other class to life.
+ * A rejection of blocking work as a task's log holds it, with its class and fields. Disk formats up
+ * to 7 logged other exceptions too, with their causes, and a constant by its name. Only exceptions
+ * and plain values are read back, so the bytes can bring no other class to life.
  */
 final class ExceptionBytes {
   private static final int MOST_BYTES = 64 << 10;
   private static final int MOST_DEPTH = 32;
-  private static final int MOST_MESSAGE_CHARS = 4096;
 
   /** Names the static field that holds an exception, which code may know by its identity. */
   private record Constant(String owner, String field) implements Serializable {}
@@ -63,65 +62,12 @@ final class ExceptionBytes {
 
   private ExceptionBytes() {}
 
-  /** As much of an exception as this loader can read back. */
-  static byte[] write(Throwable thrown, ClassLoader loader) {
-    List<UnaryOperator<Throwable>> ways =
-        List.of(it -> it, it -> hasOnlyPlainFields(it) ? it : standIn(it, it.getCause()));
-    for (UnaryOperator<Throwable> way : ways) {
-      if (write(thrown, loader, way) instanceof byte[] bytes && read(bytes, loader) != null) {
-        return bytes;
-      }
+  /** The rejection itself if this loader can read it back, and otherwise only its reason. */
+  static byte[] write(Rejected thrown, ClassLoader loader) {
+    if (serialize(thrown) instanceof byte[] bytes && read(bytes, loader, new ArrayList<>()) != null) {
+      return bytes;
     }
-    return Objects.requireNonNull(write(standIn(thrown, null), loader, it -> it));
-  }
-
-  private static Throwable standIn(Throwable thrown, @Nullable Throwable cause) {
-    String message = messageOf(thrown);
-    return thrown instanceof Rejected
-        ? new Rejected(String.valueOf(message))
-        : new WorkFailed(thrown.getClass().getName(), message, cause);
-  }
-
-  private static @Nullable String messageOf(Throwable thrown) {
-    try {
-      return thrown.getMessage() instanceof String it
-          ? it.substring(0, Math.min(it.length(), MOST_MESSAGE_CHARS))
-          : null;
-    } catch (RuntimeException | StackOverflowError _) {
-      return null;
-    }
-  }
-
-  private static boolean hasOnlyPlainFields(Throwable thrown) {
-    for (Class<?> type = thrown.getClass(); type != Throwable.class; type = type.getSuperclass()) {
-      for (Field field : type.getDeclaredFields()) {
-        if (!Modifier.isStatic(field.getModifiers())
-            && (Modifier.isTransient(field.getModifiers()) || !isPlain(field.getType()))) {
-          return false;
-        }
-      }
-    }
-    return true;
-  }
-
-  /** A constant's stack trace shows the class whose initializer made it. */
-  private static @Nullable Constant nameOf(Throwable thrown, ClassLoader loader) {
-    for (StackTraceElement frame : thrown.getStackTrace()) {
-      if (frame.getMethodName().equals("<clinit>")) {
-        try {
-          for (Field field :
-              Class.forName(frame.getClassName(), false, loader).getDeclaredFields()) {
-            if (thrown.equals(constantIn(field))) {
-              return new Constant(frame.getClassName(), field.getName());
-            }
-          }
-        } catch (ReflectiveOperationException | LinkageError _) {
-          // Its class is not the application's, or has failed to initialize.
-          return null;
-        }
-      }
-    }
-    return null;
+    return Objects.requireNonNull(serialize(new Rejected(ActorFailures.rejection(thrown).reason())));
   }
 
   private static @Nullable Throwable constantIn(Field field) throws IllegalAccessException {
@@ -134,10 +80,9 @@ final class ExceptionBytes {
   }
 
   /** Null if the exception is too large, or holds what cannot be written. */
-  private static byte @Nullable [] write(
-      Throwable thrown, ClassLoader loader, UnaryOperator<Throwable> replacer) {
+  private static byte @Nullable [] serialize(Rejected thrown) {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    try (ObjectOutputStream out = new Writer(bytes, loader, replacer)) {
+    try (ObjectOutputStream out = new ObjectOutputStream(bytes)) {
       out.writeObject(thrown);
     } catch (IOException | RuntimeException | LinkageError | StackOverflowError _) {
       return null;
@@ -146,10 +91,6 @@ final class ExceptionBytes {
   }
 
   /** Null if the bytes hold more than plain values, or do not fit this loader's classes. */
-  static @Nullable Throwable read(byte[] bytes, ClassLoader loader) {
-    return read(bytes, loader, new ArrayList<>());
-  }
-
   private static @Nullable Throwable read(byte[] bytes, ClassLoader loader, List<String> classes) {
     try (ObjectInputStream in = new Reader(bytes, loader, classes)) {
       return (Throwable) in.readObject();
@@ -224,27 +165,6 @@ final class ExceptionBytes {
     return type != Throwable.class
         && Arrays.stream(type.getDeclaredFields())
             .anyMatch(it -> Modifier.isTransient(it.getModifiers()));
-  }
-
-  private static final class Writer extends ObjectOutputStream {
-    private final ClassLoader loader;
-    private final UnaryOperator<Throwable> replacer;
-
-    Writer(ByteArrayOutputStream bytes, ClassLoader loader, UnaryOperator<Throwable> replacer)
-        throws IOException {
-      super(bytes);
-      this.loader = loader;
-      this.replacer = replacer;
-      enableReplaceObject(true);
-    }
-
-    @Override
-    protected Object replaceObject(Object part) {
-      if (part instanceof Throwable it) {
-        return nameOf(it, loader) instanceof Constant name ? name : replacer.apply(it);
-      }
-      return part instanceof StackTraceElement[] ? new StackTraceElement[0] : part;
-    }
   }
 
   private static final class Reader extends ObjectInputStream {

@@ -28,7 +28,11 @@ final class InDoubtUpdates {
   /** Takes note of a step that is in the log, and of the calls that it added. */
   void logged(TaskStep step, Collection<TaskCall> added) {
     added.stream().filter(TaskCall::updates).forEach(it -> byCall.put(it.number, step.sent()));
-    byCall.putAll(step.amended());
+  }
+
+  /** Takes note of what an entry of the log says of earlier steps. */
+  void amended(TaskStep entry) {
+    byCall.putAll(entry.amended());
   }
 
   /**
@@ -57,11 +61,6 @@ final class InDoubtUpdates {
   /** Whether an update's receiver may forget the outcome, whatever the task has heard. */
   private boolean ages(TaskCall update) {
     return update.awaited == null || (update.postmark != null && !log.beganWithHolds());
-  }
-
-  /** Whether the log holds no update, so that the task has changed no actor. */
-  boolean isEmpty() {
-    return byCall.isEmpty();
   }
 
   /** Whether the log allows that an attempt at this update has taken effect. */

@@ -19,7 +19,7 @@ final class MarkedTask {
   private static final String WORK_NEVER_ENDS =
       "its host has ended during its blocking work again and again, and that work may be why";
 
-  final FailureFindings findings = new FailureFindings();
+  final LoggedFailures failures = new LoggedFailures();
   TaskMark mark;
 
   /** Whether a timer or a queue holds it for its next run. */

@@ -62,7 +62,12 @@ final class RunCloser {
   }
 
   void answer(Answer answer) {
-    answer(answer, causeOf(answer), reasonOf(answer));
+    answer(answer, reasonOf(answer));
+  }
+
+  /** {@code reason} is what the task is listed with, should it be stuck. */
+  void answer(Answer answer, String reason) {
+    answer(answer, causeOf(answer), reason);
   }
 
   void answer(Answer answer, Cause cause, String reason) {

@@ -1,8 +1,10 @@
 package dev.tern.core.task;
 
 import dev.tern.api.spi.Answer;
+import dev.tern.core.task.TaskCall.Kind;
 import dev.tern.core.task.TaskStep.Told;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -11,25 +13,26 @@ import org.jspecify.annotations.Nullable;
 final class StepWriter {
   private final TaskLog log;
   private final TaskCalls code;
-  private final ToldFailures failures;
   private final InDoubtUpdates exposures;
   private final OutcomeReleaser releases;
   private final UnloggedAnswers heard;
   private final List<TaskCall> calls = new ArrayList<>();
 
+  /** The numbers of the updates and the work that are among those answers. */
+  private final BitSet withOutcome = new BitSet(0);
+
   private int loggedCalls;
-  private boolean heardOfUpdates;
-  private boolean runWasStopped;
+
+  /** Whether work has ended, or a failure was retracted, which a later run must know. */
+  private boolean mustWrite;
+
+  /** Whether a read has a time limit, which counts across runs only once a step has the read. */
+  private boolean hasTimedRead;
+
   private boolean hasProgressed;
 
-  StepWriter(
-      TaskLog log,
-      TaskCalls code,
-      ToldFailures failures,
-      InDoubtUpdates exposures,
-      OutcomeReleaser releases) {
+  StepWriter(TaskLog log, TaskCalls code, InDoubtUpdates exposures, OutcomeReleaser releases) {
     this.log = log;
-    this.failures = failures;
     this.exposures = exposures;
     this.releases = releases;
     this.code = code;
@@ -45,14 +48,28 @@ final class StepWriter {
     return hasProgressed;
   }
 
+  boolean isDue() {
+    return !calls.isEmpty() || mustWrite;
+  }
+
+  void asked(TaskCall call) {
+    if (call.kind != Kind.READ) {
+      calls.add(call);
+    } else {
+      hasTimedRead |= call.isTimed();
+    }
+  }
+
   /** Takes an answer that the code is about to be told. */
   void hear(TaskCall call, Answer answer) {
-    heard.add(new Told(call.number, call.work == null ? answer : call.work.inLog()));
-    heardOfUpdates |= call.updates();
+    heard.add(new Told(call.number, answer));
+    withOutcome.set(call.number, call.logged);
+    mustWrite |= call.kind == Kind.BLOCKING;
   }
 
   void retract(TaskCall call) {
     heard.add(Told.retraction(call.number));
+    mustWrite = true;
     retracted(call);
   }
 
@@ -66,10 +83,10 @@ final class StepWriter {
 
   /** Says that the calls so far are those of a step that an earlier run logged. */
   void replayed(TaskStep step) {
-    exposures.logged(step, calls);
+    logged(step, calls);
     calls.clear();
     loggedCalls = code.count();
-    failures.logged();
+    hasTimedRead = false;
   }
 
   /**
@@ -87,35 +104,52 @@ final class StepWriter {
     }
     loggedCalls = part.calls();
     hasProgressed |= part.heard().isEmpty() || !part.heard().stream().allMatch(Told::isRetraction);
-    log.findings().clear();
     boolean isLast = heard.fitOneStep();
     if (isLast) {
       releases.logged();
-      heardOfUpdates = false;
-      failures.logged();
+      withOutcome.clear();
+      mustWrite = false;
+      hasTimedRead = false;
     }
     heard.removeFirst();
     List<TaskCall> logged = new ArrayList<>(calls);
     Predicate<TaskCall> later = it -> !isLast && (it.number >= part.calls() || it.renewals > 0);
     logged.removeIf(later);
     calls.removeIf(later.negate());
-    exposures.logged(step, logged);
+    logged(step, logged);
     return logged;
   }
 
-  /** A replay of such a run's last answers would be stopped too, or go another way. */
-  void runStopped() {
-    runWasStopped = true;
-  }
-
-  /** Logs the answers to updates, so that a retry need not ask after they are forgotten. */
+  /** Logs what a run that has to wait has heard, so that the next need not ask for it again. */
   void writeAnswers() {
-    if (heardOfUpdates
-        && !runWasStopped
-        && calls.isEmpty()
-        && failures.areLogged()
-        && heard.fitOneStep()) {
+    if (!calls.isEmpty() || !heard.fitOneStep()) {
+      writeOutcomes();
+    } else if (!withOutcome.isEmpty() || (hasTimedRead && log.hasSteps())) {
       write();
     }
+  }
+
+  /**
+   * Logs how updates and work have ended, and not what the code made of that, so that a mended
+   * build may make something else of it. The run must log no step after this.
+   */
+  void writeOutcomes() {
+    for (boolean isLast = false; !isLast; heard.removeFirst()) {
+      isLast = heard.fitOneStep();
+      List<Told> outcomes =
+          heard.first().heard().stream()
+              .filter(it -> withOutcome.get(it.call()) && !it.isRetraction())
+              .toList();
+      if (!outcomes.isEmpty() && !log.append(TaskStep.ofOutcomes(outcomes, log.now()))) {
+        return;
+      }
+      hasProgressed |= !outcomes.isEmpty();
+    }
+    releases.logged();
+  }
+
+  private void logged(TaskStep step, List<TaskCall> added) {
+    added.forEach(it -> it.logged = true);
+    exposures.logged(step, added);
   }
 }

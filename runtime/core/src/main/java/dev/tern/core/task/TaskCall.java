@@ -2,6 +2,7 @@ package dev.tern.core.task;
 
 import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Target;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
 import dev.tern.core.call.AnswerCodec;
@@ -20,6 +21,8 @@ final class TaskCall {
   /** A call that ended sooner was turned away, and did not wait out its deadline. */
   private static final long LEAST_WAIT_MS = 1000;
 
+  static final long NO_LIMIT = Long.MAX_VALUE;
+
   enum Kind {
     /** A query, or an inquiry after a receipt. It alone may leave before it is in the log. */
     READ,
@@ -37,8 +40,11 @@ final class TaskCall {
     STALLED,
     /** An update that an earlier run may have made, and that this run cannot safely repeat. */
     STRANDED,
-    /** A read or blocking work that failed, of which the code has yet to be told. */
-    FAILED
+    /** A read or blocking work that failed, or an update that was lost. The next run tries again. */
+    FAILED,
+    /** The same for a call with a time limit, which this run tries again. */
+    PAUSED,
+    TIMED_OUT
   }
 
   /** An update of the single-instance actor that the task was called on. */
@@ -60,6 +66,20 @@ final class TaskCall {
   final Consumer<Answer> listener;
   State state = State.UNSENT;
 
+  /** Whether it is an update or work, and the log holds it under its present id. */
+  boolean logged;
+
+  /** The time that it has to succeed in, from {@link #askedMs} on. */
+  final long limitMs;
+
+  long askedMs;
+
+  /** How often it has failed in this run, if it has a limit. */
+  int failures;
+
+  /** Whether it asks after a receipt. */
+  boolean inquires;
+
   /** Gives an update its id, and all that hangs on that, by how often it has been renewed. */
   IntConsumer identifier = _ -> {};
 
@@ -77,11 +97,8 @@ final class TaskCall {
   /** Whether the directory is being asked if that region has joined. */
   boolean atDirectory;
 
-  /** The actor of an update that can change no other, as a trade, a task or a letter could. */
-  @Nullable ActorId soleCallee;
-
-  /** Whether a {@code whenComplete} made it, and it can be no refund. */
-  boolean onlyObserves;
+  /** Whether it is an update that can change other actors, as a trade, a task or a letter can. */
+  boolean reachesOthers;
 
   /** Whether the code gave it an idempotency key, which a new task would give it again. */
   boolean hasOwnKey;
@@ -103,8 +120,11 @@ final class TaskCall {
   /** The floor of an update that has no postmark. */
   long floor;
 
-  /** Whether the code has been told a tentative answer, which a verdict follows. */
+  /** Whether a copy has journaled it under its present id, so that a verdict follows. */
   boolean tentative;
+
+  /** Whether the code has been told a tentative answer, under any id. */
+  boolean heardTentative;
 
   /** A regional update, in the form in which another region can be asked to make it. */
   CallMessage.@Nullable Call regional;
@@ -115,9 +135,10 @@ final class TaskCall {
   /** What left it stalled or failed. */
   @Nullable Answer failure;
 
-  TaskCall(int number, Kind kind, Sender sender, Consumer<Answer> listener) {
+  TaskCall(int number, Kind kind, long limitMs, Sender sender, Consumer<Answer> listener) {
     this.number = number;
     this.kind = kind;
+    this.limitMs = limitMs;
     this.sender = then -> sender.send(this, then);
     this.listener = listener;
   }
@@ -126,6 +147,8 @@ final class TaskCall {
   void renew() {
     identifier.accept(++renewals);
     state = State.UNSENT;
+    logged = false;
+    tentative = false;
     doubtful = false;
     renewsIfLost = false;
   }
@@ -133,11 +156,51 @@ final class TaskCall {
   /** The code hears one tentative answer at most, and none that only announces a loss. */
   boolean awaitsVerdictAfter(Answer answer) {
     return answer instanceof Answer.Tentative it
-        && (tentative || VerdictRun.WITHDRAWN.equals(it.objection()));
+        && (heardTentative || VerdictRun.WITHDRAWN.equals(it.objection()));
   }
 
   boolean lostBy(Answer answer) {
     return updates() && answer instanceof Answer.Rejected it && it.lost();
+  }
+
+  /** Takes an answer that the code will not be told. */
+  void failWith(Answer answer) {
+    state = updates() && !lostBy(answer) ? State.STALLED : State.FAILED;
+    tentative &= !lostBy(answer);
+    failure = answer;
+  }
+
+  boolean isLost() {
+    return updates() && (state == State.FAILED || state == State.PAUSED);
+  }
+
+  boolean isTimed() {
+    return limitMs != NO_LIMIT;
+  }
+
+  /** What the task's callers are told if its run ends for this call's failure. */
+  Answer whyHeldUp() {
+    if (kind == Kind.BLOCKING) {
+      return UnfinishedTaskAnswers.WORK_FAILED;
+    }
+    // A key keeps its verdict, so to apply its update under another id could apply it twice.
+    return isLost() && hasOwnKey
+        ? UnfinishedTaskAnswers.KEY_LOST
+        : UnfinishedTaskAnswers.causedBy(Objects.requireNonNull(failure));
+  }
+
+  /** Whether a logged answer is one of the {@link LoggedFailures}. */
+  boolean mayPassAfter(Answer logged) {
+    return work != null
+        ? work.failedBy(logged)
+        : lostBy(logged) || (undecidedBy(logged) && !logged.equals(Target.TIMED_OUT));
+  }
+
+  /** Whether anything may have changed by a call with this last answer. */
+  boolean mayHaveActedBy(Answer last) {
+    return kind == Kind.BLOCKING
+        || (updates() && last instanceof Answer.Confirmed)
+        || (callsTask && last instanceof Answer.Rejected && !lostBy(last));
   }
 
   /** The floor of an attempt that leaves now. */
@@ -174,7 +237,7 @@ final class TaskCall {
    * back, the update is as good as never made.
    */
   boolean goesBackWhole() {
-    return kind == Kind.UPDATE && soleCallee != null && !hasOwnKey;
+    return kind == Kind.UPDATE && !reachesOthers && !hasOwnKey;
   }
 
   boolean underWay() {
@@ -188,7 +251,7 @@ final class TaskCall {
   boolean undecidedBy(Answer answer) {
     return answer instanceof Answer.Refused
         || answer instanceof Answer.InDoubt
-        || AnswerCodec.turnedAway(answer)
+        || (AnswerCodec.turnedAway(answer) && !inquires)
         || (needsResult && answer instanceof Answer.Confirmed it && it.result() == null);
   }
 }

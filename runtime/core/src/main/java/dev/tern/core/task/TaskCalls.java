@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * All that a task's code sees of Tern. It numbers the code's calls, gives them ids and keeps their
  * fingerprint, but sends none: the {@link TaskRun} decides when that is safe.
  */
-final class TaskCalls implements TaskContext {
+final class TaskCalls {
   private static final int MOST_SHARED_VERSIONS = 1024;
 
   private final Loop loop;
@@ -52,7 +52,6 @@ final class TaskCalls implements TaskContext {
   private final Consumer<TaskCall> onCall;
   private final Function<Throwable, String> reporter;
   private final Map<ActorId, Integer> updatesByCallee = new HashMap<>();
-  private final TaskFutures futures = new TaskFutures();
   private final CallsDigester digester;
   private final Catalog catalog;
   private final CallNumbers numbers = new CallNumbers();
@@ -154,45 +153,35 @@ final class TaskCalls implements TaskContext {
     }
   }
 
-  TaskFutures futures() {
-    return futures;
+  /** The context that the code is started with. */
+  TaskContext context() {
+    return new LimitedContext(this, TaskCall.NO_LIMIT);
   }
 
-  @Override
-  public <T> CompletableFuture<T> newFuture() {
-    return futures.create();
-  }
-
-  @Override
-  public String key() {
+  String key() {
     return call.actor().key();
   }
 
-  @Override
-  public Instant now() {
+  Instant now() {
     return Instant.ofEpochMilli(log.startedWallMs());
   }
 
-  @Override
-  public RandomGenerator random() {
+  RandomGenerator random() {
     if (random == null) {
       random = log.stream("draws");
     }
     return random;
   }
 
-  @Override
-  public String mintKey() {
+  String mintKey() {
     return log.mintedKey(mintedKeys++);
   }
 
-  @Override
-  public <S> S service(Class<S> type) {
+  <S> S service(Class<S> type) {
     return services.get(type);
   }
 
-  @Override
-  public void call(Request asked, Consumer<Answer> listener) {
+  void call(Request asked, long limitMs, Consumer<Answer> listener) {
     Request request =
         asked.withTrace(call.trace()).withCaller(callerName).withBornMs(log.runDateMs());
     ActorId callee = ActorId.of(request.method().type().id(), request.key());
@@ -213,6 +202,7 @@ final class TaskCalls implements TaskContext {
       read(
           new CallContent(Kind.READ, content, request),
           home,
+          limitMs,
           then -> caller.query(request, 0, then),
           watched);
       return;
@@ -222,6 +212,7 @@ final class TaskCalls implements TaskContext {
     TaskCall update =
         number(
             new CallContent(toCopy ? Kind.REGIONAL_UPDATE : Kind.UPDATE, content, request),
+            limitMs,
             (it, then) -> {
               CallId current = Objects.requireNonNull(it.id);
               if (toTask && it.doubtful) {
@@ -235,9 +226,8 @@ final class TaskCalls implements TaskContext {
     update.callsTask = toTask;
     update.hasOwnKey = request.idempotencyKey() != null;
     int method = request.method().id();
-    boolean reachesOthers =
+    update.reachesOthers =
         toTask || method == TradePart.METHOD || request.method().type().hasEffects(method);
-    update.soleCallee = reachesOthers ? null : callee;
     update.staysHome = home && !toTask && method != TradePart.METHOD;
     update.holdsOthersVersion = !home && request.ifVersion() != Request.ANY_VERSION;
     update.birthRegion = callee.birthRegion();
@@ -286,21 +276,20 @@ final class TaskCalls implements TaskContext {
     }
   }
 
-  @Override
-  public void inquire(String receipt, Consumer<Answer> listener) {
+  void inquire(String receipt, long limitMs, Consumer<Answer> listener) {
     CallContent content = new CallContent(Kind.READ, new Output().writeString(receipt), null);
-    read(content, false, then -> caller.inquire(receipt, then), listener);
+    read(content, false, limitMs, then -> caller.inquire(receipt, then), listener);
   }
 
-  @Override
-  public <T> CompletableFuture<T> blocking(Callable<T> work) {
-    BlockingCall<T> blocking = new BlockingCall<>(loop, application, reporter, work, newFuture());
+  <T> CompletableFuture<T> blocking(Callable<T> work, long limitMs) {
+    BlockingCall<T> blocking = new BlockingCall<>(loop, application, reporter, work);
     piecesOfWork++;
     TaskCall asked =
         number(
             new CallContent(Kind.BLOCKING, new Output(), null),
+            limitMs,
             (_, then) -> blocking.start(then),
-            _ -> blocking.tell(),
+            blocking::tell,
             _ -> {});
     asked.work = blocking;
     onCall.accept(asked);
@@ -350,21 +339,24 @@ final class TaskCalls implements TaskContext {
   private void read(
       CallContent content,
       boolean home,
+      long limitMs,
       Consumer<Consumer<Answer>> sender,
       Consumer<Answer> listener) {
-    TaskCall asked = number(content, (_, then) -> sender.accept(then), listener, _ -> {});
+    TaskCall asked = number(content, limitMs, (_, then) -> sender.accept(then), listener, _ -> {});
     asked.staysHome = home;
+    asked.inquires = content.request() == null;
     onCall.accept(asked);
   }
 
   /** {@code inTurn} does what depends on the calls before this one. */
   private TaskCall number(
       CallContent content,
+      long limitMs,
       TaskCall.Sender sender,
       Consumer<Answer> listener,
       Consumer<TaskCall> inTurn) {
     int mark = content.addTo(new CallsDigester(catalog, 0)).mark();
-    TaskCall asked = new TaskCall(numbers.numberFor(mark), content.kind(), sender, listener);
+    TaskCall asked = new TaskCall(numbers.numberFor(mark), content.kind(), limitMs, sender, listener);
     numbers.add(
         asked.number,
         mark,

@@ -10,9 +10,13 @@ import dev.tern.api.spi.Malformed;
 import dev.tern.core.Limits;
 import dev.tern.core.shard.CallAttempt;
 import dev.tern.core.state.ActorFailures;
+import java.util.Objects;
+import java.util.stream.Stream;
 
 /** Notes what one task's code throws, and words it for its caller. */
 record TaskFailures(ActorFailures failures, CallAttempt first) {
+  private static final int MOST_CAUSES = 32;
+
   /** It is not invalid, for that would say that nothing has changed. */
   private static final Answer RESULT_TOO_LARGE =
       new Answer.Rejected(
@@ -38,14 +42,21 @@ record TaskFailures(ActorFailures failures, CallAttempt first) {
         Answer.Flaw.MALFORMED, "the arguments do not fit the method: " + e.getMessage());
   }
 
+  /** To wrap a rejection is to throw it on. */
+  static boolean comesOfRejection(Throwable thrown) {
+    return Stream.iterate(thrown, Objects::nonNull, Throwable::getCause)
+        .limit(MOST_CAUSES)
+        .anyMatch(Rejected.class::isInstance);
+  }
+
   /** Words what the task's future failed with. */
-  Answer rejection(Throwable thrown, boolean counted) {
+  Answer.Rejected rejection(Throwable thrown) {
     return switch (thrown) {
       case Rejected it -> ActorFailures.rejection(it);
       case Refused _, InDoubt _, Invalid _ ->
           ActorFailures.rejection(
               new Rejected("a call of the task failed: " + thrown.getMessage()));
-      default -> new Answer.Rejected(report(thrown, counted), false);
+      default -> new Answer.Rejected(report(thrown, true), false);
     };
   }
 

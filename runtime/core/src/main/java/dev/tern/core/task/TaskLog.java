@@ -43,6 +43,9 @@ final class TaskLog {
   /** Added to a step's {@link Vintage} if its digest follows, as it does from disk format 7 on. */
   private static final int HAS_DIGEST = 0x40;
 
+  /** Added instead if it has {@linkplain TaskStep#onlyOutcomes only outcomes}. */
+  private static final int ONLY_OUTCOMES = 0x20;
+
   /** What the first run drew or read, and every later run takes over. */
   private record Origin(long seed, long wallMs, int birthRegion) {}
 
@@ -189,7 +192,7 @@ final class TaskLog {
     if (step.digest() instanceof CallsDigest digest) {
       digest.write(out.writeByte(vintage.ordinal() | HAS_DIGEST));
     } else {
-      out.writeByte(vintage.ordinal());
+      out.writeByte(vintage.ordinal() | (step.onlyOutcomes() ? ONLY_OUTCOMES : 0));
     }
     if (numbersUpdates()) {
       out.writeVarLong(floor);
@@ -237,8 +240,7 @@ final class TaskLog {
     }
   }
 
-  /** Leaves the task to its caller, if it has not ended. */
-  void unmark() {
+  private void unmark() {
     if (storage.isCurrent()) {
       marks.delete(name);
     }
@@ -271,13 +273,13 @@ final class TaskLog {
     return call.id().named() && call.floor() != 0;
   }
 
-  boolean isMarked() {
-    return marks.get(name) != null;
+  boolean hasSteps() {
+    return length > 0;
   }
 
   /** They last as long as the task's mark. */
-  FailureFindings findings() {
-    return marks.get(name) instanceof MarkedTask it ? it.findings : new FailureFindings();
+  LoggedFailures failures() {
+    return marks.get(name) instanceof MarkedTask it ? it.failures : new LoggedFailures();
   }
 
   /** Runs an update of the task's own actor, whose writes then follow those of the last step. */
@@ -382,9 +384,11 @@ final class TaskLog {
             TaskStep step =
                 TaskStep.read(in, shard.clockS(), ageS, shard.host().wallClocks().now());
             int marked = in.remaining() > 0 ? in.readByte() : Vintage.NO_HOLDS.ordinal();
-            vintage = Vintage.ALL[marked & ~HAS_DIGEST];
+            vintage = Vintage.ALL[marked & ~(HAS_DIGEST | ONLY_OUTCOMES)];
             if ((marked & HAS_DIGEST) != 0) {
               step = step.withDigest(CallsDigest.read(in));
+            } else if ((marked & ONLY_OUTCOMES) != 0) {
+              step = TaskStep.ofOutcomes(step.heard(), step.sent());
             }
             floor = in.remaining() > 0 ? in.readVarLong() : call.floor();
             earlier.add(step);

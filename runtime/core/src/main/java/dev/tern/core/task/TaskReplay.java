@@ -11,9 +11,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tells a run's code what earlier runs were told, and checks that it makes the same calls. It
- * leaves out a failure that turned out to be uncaught, and one whose call has had another answer
- * since.
+ * Tells a run's code what earlier runs were told, and checks that it makes the same calls. Of the
+ * {@link LoggedFailures} it leaves out one that is on trial, and those that were retracted.
  *
  * <p>It does not know which other actors a restore has taken back. So it goes on from an earlier
  * step only if that heard from none, and each update that it left open is safe either way.
@@ -21,21 +20,20 @@ import org.jspecify.annotations.Nullable;
 final class TaskReplay {
   /** The run that is catching up. */
   interface Run {
-    /** Null unless the code has made this call, and awaits an answer. */
-    @Nullable TaskCall openCall(int number);
-
     void tell(TaskCall call, Answer answer);
 
-    /** Work that an earlier run went on from has failed this time. */
-    void workFailed();
+    /** Says that the code has made the calls of this step. */
+    void replayed(TaskStep step);
 
-    void caughtUp();
+    /** {@code leftOut} is a call whose logged failure no logged call rests on. */
+    void caughtUp(@Nullable TaskCall leftOut);
   }
 
   private final Shard shard;
   private final TaskLog log;
   private final List<TaskStep> steps;
   private final TaskCalls code;
+  private final OpenCalls open;
   private final StepWriter writer;
   private final InDoubtUpdates exposures;
   private final RunCloser closer;
@@ -47,12 +45,14 @@ final class TaskReplay {
   /** The calls that were made before a restore. */
   private final List<TaskCall> beforeRestore = new ArrayList<>(0);
 
-  private boolean hasWithheld;
+  private final List<Integer> toldFailures = new ArrayList<>(0);
+  private @Nullable TaskCall leftOut;
 
   TaskReplay(
       Shard shard,
       TaskLog log,
       TaskCalls code,
+      OpenCalls open,
       StepWriter writer,
       InDoubtUpdates exposures,
       RunCloser closer,
@@ -61,6 +61,7 @@ final class TaskReplay {
     this.log = log;
     this.steps = log.earlier();
     this.code = code;
+    this.open = open;
     this.writer = writer;
     this.exposures = exposures;
     this.closer = closer;
@@ -73,86 +74,103 @@ final class TaskReplay {
     replay(0, 0);
   }
 
+  /** The calls whose {@link LoggedFailures} the code has been told. */
+  List<Integer> toldFailures() {
+    return toldFailures;
+  }
+
   private void replay(int fromStep, int fromAnswer) {
     for (int at = fromStep; at < steps.size(); at++) {
       TaskStep step = steps.get(at);
       for (int i = at == fromStep ? fromAnswer : 0; i < step.heard().size(); i++) {
-        Told told = step.heard().get(i);
-        TaskCall call = run.openCall(told.call());
-        if (call == null) {
+        if (!replayAnswer(at, i) || closer.closed()) {
+          return;
+        }
+      }
+      exposures.amended(step);
+      if (step.fixesCalls()) {
+        if (!code.hasCallsOf(step)) {
           diverged();
           return;
         }
-        if (log.predatesRestore(at) && !call.staysHome && call.work == null) {
-          closer.answer(log.outdated());
-          return;
+        if (log.predatesRestore(at)) {
+          beforeRestore.addAll(writer.calls());
         }
-        boolean isLast = answersLeft.merge(call.number, -1, Integer::sum) == 0;
-        if (told.isRetraction()) {
-          writer.retracted(call);
-          continue;
-        }
-        boolean mayPass = !call.updates() || call.lostBy(told.answer());
-        if (mayPass && !isLast) {
-          continue;
-        }
-        if (mayPass && log.findings().isWithheld(call.number)) {
-          hasWithheld = true;
-          writer.retract(call);
-          continue;
-        }
-        if (call.work != null && !call.work.recall(told.answer())) {
-          if (log.predatesRestore(at)) {
-            // A later answer may stop the task, and each of its runs would do this work.
-            closer.answer(log.outdated());
-          } else {
-            redo(call, BlockingCall.threw(told.answer()), at, i + 1);
-          }
-          return;
-        }
-        run.tell(call, told.answer());
-        if (closer.closed()) {
-          return;
-        }
+        run.replayed(step);
       }
-      if (!step.isAmendment() && !code.hasCallsOf(step)) {
-        diverged();
-        return;
-      }
-      if (log.predatesRestore(at)) {
-        beforeRestore.addAll(writer.calls());
-      }
-      writer.replayed(step);
     }
     if (beforeRestore.stream().anyMatch(this::mayBeHalfUndone)) {
       closer.answer(log.outdated());
-    } else {
-      run.caughtUp();
+      return;
     }
+    if (leftOut != null) {
+      log.failures().tried(true);
+    }
+    run.caughtUp(leftOut);
+  }
+
+  /** Returns false if the replay has ended, or goes on later. */
+  private boolean replayAnswer(int step, int index) {
+    Told told = steps.get(step).heard().get(index);
+    if (!(open.get(told.call()) instanceof TaskCall call)) {
+      diverged();
+      return false;
+    }
+    if (log.predatesRestore(step) && !call.staysHome && call.work == null) {
+      closer.answer(log.outdated());
+      return false;
+    }
+    boolean isLast = answersLeft.merge(call.number, -1, Integer::sum) == 0;
+    if (told.isRetraction()) {
+      writer.retracted(call);
+      return true;
+    }
+    boolean isFailure = call.mayPassAfter(told.answer());
+    if (isFailure && !isLast) {
+      return true;
+    }
+    if (isFailure && log.failures().isLeftOut(call.number)) {
+      leftOut = call;
+      return true;
+    }
+    if (isFailure) {
+      toldFailures.add(call.number);
+    }
+    if (call.work == null || BlockingCall.isHeldBy(told.answer())) {
+      run.tell(call, told.answer());
+      return true;
+    }
+    if (log.predatesRestore(step)) {
+      // A later answer may stop the task, and each of its runs would do this work.
+      closer.answer(log.outdated());
+    } else {
+      redo(call, !(told.answer() instanceof Answer.Confirmed), step, index + 1);
+    }
+    return false;
   }
 
   private boolean mayBeHalfUndone(TaskCall call) {
-    return run.openCall(call.number) != null
+    return open.get(call.number) != null
         && (call.callsTask || exposures.mayHaveArrived(call))
         && !call.staysHome
         && !call.goesBackWhole();
   }
 
   private void diverged() {
-    if (!hasWithheld) {
+    if (leftOut == null) {
       closer.cannotGoOn(HostStats.Event.TASK_DIVERGED, UnfinishedTaskAnswers.DIVERGED);
       return;
     }
     // A caller's run proves nothing, since it may have other arguments.
     if (log.hasNoCaller()) {
-      log.findings().lastWithheldIsNeeded();
+      log.failures().tried(false);
     }
     closer.answer(UnfinishedTaskAnswers.INTERRUPTED);
   }
 
   /**
    * Does again some blocking work whose ending the log could not hold. The code is told of a
-   * failure only if an earlier run went on from one.
+   * failure only if an earlier run went on from one, as under disk format 5.
    */
   private void redo(TaskCall work, boolean threwBefore, int step, int nextAnswer) {
     shard.host().stats().add(HostStats.Event.TASK_WORK_REDONE);
@@ -161,7 +179,7 @@ final class TaskReplay {
             shard.run(
                 () -> {
                   if (work.undecidedBy(answer) && !threwBefore) {
-                    run.workFailed();
+                    closer.answer(UnfinishedTaskAnswers.WORK_FAILED);
                   } else if (!closer.closed()) {
                     run.tell(work, answer);
                     replay(step, nextAnswer);

@@ -1,21 +1,22 @@
 package dev.tern.core.task;
 
+import static dev.tern.core.task.UnfinishedTaskAnswers.CODE_FAILED;
 import static dev.tern.core.task.UnfinishedTaskAnswers.CUT_SHORT;
 import static dev.tern.core.task.UnfinishedTaskAnswers.DIVERGED;
 import static dev.tern.core.task.UnfinishedTaskAnswers.INTERRUPTED;
 import static dev.tern.core.task.UnfinishedTaskAnswers.QUARANTINED;
-import static dev.tern.core.task.UnfinishedTaskAnswers.STRANDED;
+import static dev.tern.core.task.UnfinishedTaskAnswers.RESULT_UNREADABLE;
 
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
-import dev.tern.api.spi.NewerArgument;
 import dev.tern.api.spi.RunStopped;
+import dev.tern.api.spi.Target;
+import dev.tern.core.schema.Catalog;
 import dev.tern.core.Check;
 import dev.tern.core.MemoryErrors;
 import dev.tern.core.caller.Caller;
-import dev.tern.core.schema.Catalog;
 import dev.tern.core.shard.CallAttempt;
 import dev.tern.core.shard.HostStats;
 import dev.tern.core.shard.Shard;
@@ -24,11 +25,7 @@ import dev.tern.core.state.LiveState;
 import dev.tern.core.task.RunEnding.Cause;
 import dev.tern.core.task.TaskCall.Kind;
 import dev.tern.core.task.TaskCall.State;
-import dev.tern.core.task.ToldFailures.ToldFailure;
-import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -39,16 +36,35 @@ import org.jspecify.annotations.Nullable;
  * One run of a method that awaits other actors. It holds no lock and no state, so it blocks
  * nothing.
  *
- * <p>No update leaves until the {@link TaskLog} durably holds the answers that led to it, in their
- * order. A later run is first told those same answers, and goes on only if it has then made the
- * same calls. So all runs of a task are one run, or the caller is told that they are not.
+ * <p>No update or work leaves until the {@link TaskLog} durably holds the answers that led to it,
+ * in their order. A later run is first told those same answers, and goes on only if it has then
+ * made the same calls. So all runs of a task are one run, or the caller is told that they are not.
+ *
+ * <p>The code is told only final answers. A failure that may pass ends the run once nothing else is
+ * under way, and the next run makes that call again.
  */
-final class TaskRun implements TaskSender.Run, TaskReplay.Run {
+final class TaskRun implements TaskSender.Run, TaskReplay.Run, TimeLimits.Run {
   /** Any later, an update that another run of the task made may have been forgotten. */
   private static final long LONGEST_RUN_MS = 3 * 60_000;
 
-  private static final String WORK_FAILED =
-      "its blocking work keeps failing, and the task does not catch that; see the node's log";
+  private sealed interface Phase {}
+
+  /** The code is being told what the log holds, and nothing leaves. */
+  private record Replaying() implements Phase {}
+
+  /** The code's calls leave, and it is told their answers. */
+  private record Running() implements Phase {}
+
+  /** As {@link Running}, though the code has its outcome. That waits for the last updates. */
+  private record Returned(Answer outcome) implements Phase {}
+
+  /**
+   * The code has failed, and is told no more. What has left is awaited, for the log.
+   *
+   * @param ifNothingDone the task's outcome if it turns out to have changed nothing
+   */
+  private record Halted(Answer answer, String reason, @Nullable Answer ifNothingDone)
+      implements Phase {}
 
   private final Shard shard;
   private final CallAttempt first;
@@ -58,27 +74,18 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run {
   private final InDoubtUpdates exposures;
   private final OutcomeReleaser releases;
   private final TaskCalls code;
-  private final ToldFailures told;
+  private final OpenCalls open = new OpenCalls();
   private final StepWriter nextStep;
   private final TaskSender sender;
+  private final TimeLimits limits;
   private final RunCloser closer;
-  private final UncaughtFailures uncaught;
+  private final TaskReplay replay;
   private final long beganMs;
 
-  /** By number, the calls whose last answer the code has not been told. */
-  private final Map<Integer, TaskCall> open = new LinkedHashMap<>();
-
+  private Phase phase = new Replaying();
   private boolean hasReadLog;
-  private boolean replaying = true;
   private boolean advancing;
-
   private @Nullable CompletableFuture<byte[]> running;
-
-  /** What the code's future came to. */
-  private @Nullable Answer result;
-
-  /** What it failed with, unless that is known to be final. */
-  private @Nullable Throwable ending;
 
   TaskRun(
       Shard shard,
@@ -105,11 +112,12 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run {
             this::asked,
             thrown -> failures.report(thrown, true));
     this.beganMs = shard.host().loop().millis();
-    this.told = new ToldFailures(log, code, beganMs);
-    this.nextStep = new StepWriter(log, code, told, exposures, releases);
-    this.sender = new TaskSender(shard, attempt, log, exposures, relays, this);
+    this.nextStep = new StepWriter(log, code, exposures, releases);
+    PacedAnswers turns = new PacedAnswers(shard, attempt);
+    this.sender = new TaskSender(shard, turns, log, exposures, relays, this);
+    this.limits = new TimeLimits(shard, turns, this);
     this.closer = new RunCloser(shard.host().stats(), log, nextStep, onEnd);
-    this.uncaught = new UncaughtFailures(log, closer, this::workFailed);
+    this.replay = new TaskReplay(shard, log, code, open, nextStep, exposures, closer, this);
   }
 
   int method() {
@@ -152,7 +160,7 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run {
   /** Has an attempt wait for this run, which tries again the updates that got no answer. */
   void join(CallAttempt attempt) {
     closer.add(attempt);
-    open.values().stream().filter(it -> it.state == State.STALLED).toList().forEach(sender::send);
+    open.all().stream().filter(it -> it.state == State.STALLED).toList().forEach(sender::send);
   }
 
   /** Ends the run. From here on it logs nothing, and its code is told nothing. */
@@ -168,10 +176,16 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run {
 
   /** Ends an {@link #overdue} run. If it has only waited for itself, so will the next. */
   void expire() {
-    if (nextStep.hasProgressed() || open.values().stream().anyMatch(TaskCall::updates)) {
+    if (phase instanceof Halted halted) {
+      endHalted(halted);
+    } else if (nextStep.hasProgressed() || open.any(it -> it.updates() || it.isTimed())) {
       abandon();
     } else {
-      fault(CUT_SHORT, "a run got no further in three minutes; see its blocking work and futures");
+      saveProgress();
+      closer.answer(
+          CUT_SHORT,
+          Cause.FAULT,
+          "a run got no further in three minutes; see its blocking work and futures");
     }
   }
 
@@ -183,7 +197,7 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run {
     }
     code.expect(log.earlier());
     try {
-      running = type.start(method(), new Input(first.call().arguments()), code);
+      running = type.start(method(), new Input(first.call().arguments()), code.context());
     } catch (Malformed e) {
       if (LiveState.awaitsBuild(e, type, shard.host().deployed())) {
         closer.refuse(LiveState.NEWER_ARGUMENT);
@@ -198,43 +212,38 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run {
     } catch (Throwable e) {
       running = CompletableFuture.failedFuture(e);
     }
-    var _ =
-        running.whenComplete(
-            (value, failure) ->
-                shard.host().loop().execute(() -> shard.run(() -> returned(value, failure))));
-    new TaskReplay(shard, log, code, nextStep, exposures, closer, this).start();
+    replay.start();
   }
 
   @Override
-  public @Nullable TaskCall openCall(int number) {
-    return open.get(number);
+  public void replayed(TaskStep step) {
+    nextStep.replayed(step);
+    limits.replayed(step);
   }
 
   @Override
-  public void workFailed() {
-    fault(INTERRUPTED, WORK_FAILED);
-  }
-
-  @Override
-  public void caughtUp() {
-    if (open.values().stream().anyMatch(this::mayHoldUndoneVersion)) {
+  public void caughtUp(@Nullable TaskCall leftOut) {
+    if (open.any(this::mayHoldUndoneVersion)) {
       closer.answer(log.outdated());
       return;
     }
-    if (!exposures.takeOver(open.values(), shard.host().cluster().topology())) {
+    if (!exposures.takeOver(open.all(), shard.host().cluster().topology())) {
       abandon();
       return;
     }
-    replaying = false;
-    FailureFindings findings = log.findings();
-    open.values().forEach(it -> it.renewsIfLost = findings.isToRenew(it.number));
+    phase = new Running();
+    open.all().forEach(it -> it.renewsIfLost = it.logged && !it.hasOwnKey && !it.isTimed());
+    if (leftOut != null) {
+      nextStep.retract(leftOut);
+    }
+    open.all().stream().filter(TaskCall::isTimed).forEach(limits::watch);
     List<TaskCall> unsent =
-        open.values().stream()
-            .filter(TaskCall::underWay)
-            .filter(it -> it.renewals == 0 || !nextStep.calls().contains(it))
+        open.all().stream()
+            .filter(it -> it.underWay() && (it.logged || it.kind == Kind.READ))
+            .filter(it -> it.updates() || !limits.isOverdue(it))
             .toList();
     if (log.earlier().isEmpty()) {
-      unsent.stream().filter(it -> it.kind == Kind.READ).forEach(sender::send);
+      unsent.forEach(sender::send);
     } else {
       count(HostStats.Event.TASK_RESUMED);
       log.mark();
@@ -244,6 +253,11 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run {
       // The last step may have been read before it was confirmed.
       shard.afterCommit(() -> unsent.forEach(sender::send));
     }
+    var _ =
+        Objects.requireNonNull(running)
+            .whenComplete(
+                (value, failure) ->
+                    shard.host().loop().execute(() -> shard.run(() -> returned(value, failure))));
     advance();
   }
 
@@ -253,17 +267,23 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run {
   }
 
   private void asked(TaskCall call) {
+    boolean replaying = phase instanceof Replaying;
+    if (phase instanceof Halted) {
+      return;
+    }
     if (!replaying && mayHoldUndoneVersion(call)) {
       closer.answer(log.outdated());
       return;
     }
-    open.put(call.number, call);
+    open.add(call);
+    nextStep.asked(call);
+    if (call.isTimed()) {
+      limits.asked(call, replaying);
+    }
     if (call.kind == Kind.REGIONAL_UPDATE && !closer.closed()) {
       log.delayMove();
     }
     if (call.kind != Kind.READ) {
-      told.asked(call);
-      nextStep.calls().add(call);
       advanceSoon();
     } else if (!replaying) {
       sender.send(call);
@@ -276,22 +296,16 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run {
    */
   @Override
   public void answered(TaskCall call, Answer answer) {
-    if (closer.closed() || call.awaitsVerdictAfter(answer)) {
+    if (closer.closed() || open.get(call.number) == null || call.awaitsVerdictAfter(answer)) {
       releases.heard(call, answer);
       return;
     }
-    if (call.lostBy(answer) && call.renewsIfLost) {
-      nextStep.retract(call);
-    } else if (call.lostBy(answer)) {
-      call.state = State.FAILED;
-      call.failure = answer;
-    } else if (!call.undecidedBy(answer)) {
+    if (!call.lostBy(answer) && !call.undecidedBy(answer)) {
       hear(call, answer);
     } else if (call.worthRepeating(answer, shard.host().loop().millis())) {
       sender.send(call);
     } else {
-      call.state = call.updates() ? State.STALLED : State.FAILED;
-      call.failure = answer;
+      failed(call, answer);
     }
     if (call.kind == Kind.BLOCKING) {
       noteWork();
@@ -299,10 +313,50 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run {
     advanceSoon();
   }
 
+  private void failed(TaskCall call, Answer answer) {
+    call.failWith(answer);
+    if (call.state == State.FAILED && awaits(call)) {
+      if (call.isTimed()) {
+        limits.failed(call);
+      } else if (call.isLost() && call.renewsIfLost) {
+        nextStep.retract(call);
+      }
+    }
+  }
+
+  @Override
+  public boolean awaits(TaskCall call) {
+    return !closer.closed() && !(phase instanceof Halted) && open.get(call.number) != null;
+  }
+
+  @Override
+  public void retry(TaskCall call) {
+    if (call.updates()) {
+      nextStep.retract(call);
+      advanceSoon();
+    } else {
+      sender.send(call);
+      noteWork();
+    }
+  }
+
+  @Override
+  public void timedOut(TaskCall call) {
+    count(HostStats.Event.TASK_CALL_TIMED_OUT);
+    if (call.failure instanceof Answer loss) {
+      releases.heard(call, loss);
+    }
+    if (!call.logged) {
+      nextStep.calls().remove(call);
+    }
+    call.state = State.TIMED_OUT;
+    hear(call, Target.TIMED_OUT);
+    noteWork();
+    advanceSoon();
+  }
+
   private void noteWork() {
-    log.noteWork(
-        !closer.closed()
-            && open.values().stream().anyMatch(it -> it.kind == Kind.BLOCKING && it.underWay()));
+    log.noteWork(!closer.closed() && open.hasWorkUnderWay());
   }
 
   private void hear(TaskCall call, Answer answer) {
@@ -313,76 +367,76 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run {
   @Override
   public void tell(TaskCall call, Answer answer) {
     releases.heard(call, answer);
-    call.tentative = call.updates() && answer instanceof Answer.Tentative;
-    if (!call.tentative) {
-      open.remove(call.number);
+    open.heard(call, answer);
+    if (phase instanceof Halted) {
+      return;
     }
     try {
-      told.tell(call, answer);
+      call.listener.accept(answer);
     } catch (RunStopped e) {
       stopped(e);
     } catch (RuntimeException e) {
       failures.report(e, true);
-      if (call.updates() || e instanceof NewerArgument) {
-        // The answer stays out of the log, which would else say that it led to no call.
-        closer.answer(UnfinishedTaskAnswers.RESULT_UNREADABLE);
-      }
+      String why = e instanceof Malformed ? " (" + e.getMessage() + ")" : "";
+      halt(new Halted(RESULT_UNREADABLE, RESULT_UNREADABLE.reason() + why, null));
     }
   }
 
-  /**
-   * Earlier runs got further than one that is stopped as it replays them, so it decides nothing.
-   * Otherwise the task ends as if its code had thrown.
-   */
   private void stopped(RunStopped stop) {
-    if (closer.closed() || result != null) {
+    if (closer.closed() || phase instanceof Halted || phase instanceof Returned) {
       return;
     }
     failures.report(stop, true);
-    if (!shard.stoppedRuns().convicts(stop, first)) {
-      abandon();
-      return;
-    }
-    if (replaying && !log.earlier().isEmpty()) {
-      fault(INTERRUPTED, String.valueOf(stop.getMessage()));
-      return;
-    }
-    result = new Answer.Rejected(String.valueOf(stop.getMessage()), false);
-    ending = stop;
-    nextStep.runStopped();
-    replaying = false;
-    advanceSoon();
+    String reason = String.valueOf(stop.getMessage());
+    halt(
+        shard.stoppedRuns().convicts(stop, first)
+            ? new Halted(CODE_FAILED, reason, new Answer.Rejected(reason, false))
+            : new Halted(CUT_SHORT, reason, null));
   }
 
+  /** Only a result or a rejection ends a task that may have changed something. */
   private void returned(byte @Nullable [] value, @Nullable Throwable failure) {
     Throwable thrown =
         failure instanceof CompletionException && failure.getCause() instanceof Throwable cause
             ? cause
             : failure;
-    if (thrown instanceof RunStopped stop) {
+    if (closer.closed() || !(phase instanceof Running)) {
+      return;
+    }
+    if (thrown == null) {
+      phase = new Returned(TaskFailures.unlessTooLarge(code.confirmation(value)));
+    } else if (thrown instanceof RunStopped stop) {
       stopped(stop);
-    }
-    if (result != null) {
-      return;
-    }
-    if (failure != null && MemoryErrors.within(failure) != null) {
+    } else if (MemoryErrors.within(thrown) != null) {
       // Another run may have the memory, so this one decides nothing.
-      failures.report(failure, false);
-      fault(CUT_SHORT, "the task's code ran out of memory");
+      failures.report(thrown, false);
+      halt(new Halted(CODE_FAILED, "the task's code ran out of memory", null));
+    } else if (log.failures().leaveOutOneOf(replay.toldFailures())) {
+      halt(new Halted(INTERRUPTED, "", null));
+    } else if (TaskFailures.comesOfRejection(thrown) || !replay.toldFailures().isEmpty()) {
+      phase = new Returned(failures.rejection(thrown));
+    } else {
+      Answer.Rejected rejection = failures.rejection(thrown);
+      halt(new Halted(CODE_FAILED, "its code keeps failing: " + rejection.reason(), rejection));
+    }
+    advance();
+  }
+
+  /** Earlier runs got further than one that fails as it replays them, so it decides nothing. */
+  private void halt(Halted halted) {
+    if (phase instanceof Replaying && !log.earlier().isEmpty()) {
+      closer.answer(halted.answer(), halted.reason());
       return;
     }
-    // Blocking work that failed has been counted, and a run that has ended decides nothing.
-    result =
-        thrown == null
-            ? TaskFailures.unlessTooLarge(code.confirmation(value))
-            : failures.rejection(thrown, told.areLogged() && !closer.closed());
-    ending = thrown;
-    advance();
+    phase = halted;
+    open.keepOnlyLogged();
+    nextStep.calls().clear();
+    advanceSoon();
   }
 
   /** In a turn of its own, so that answers which arrive together share a step. */
   private void advanceSoon() {
-    if (!advancing && !replaying) {
+    if (!advancing && !(phase instanceof Replaying)) {
       advancing = true;
       shard.host().loop().execute(() -> shard.run(this::advance));
     }
@@ -390,51 +444,35 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run {
 
   private void advance() {
     advancing = false;
-    if (closer.closed() || replaying || (result == null && codeHasEnded())) {
+    if (closer.closed() || codeHasJustEnded()) {
       return;
     }
-    if (endsForUncaughtFailure() || sender.awaitsDirectory(nextStep.calls())) {
-      return;
-    }
-    if (nextStep.calls().isEmpty()) {
-      finishOrStall();
-    } else {
-      logStep();
-    }
-  }
-
-  /** True a turn before {@link #returned} hears how. */
-  private boolean codeHasEnded() {
-    return running != null && running.isDone();
-  }
-
-  /** What the code has asked since such a failure leaves only if it may make up for it. */
-  private boolean endsForUncaughtFailure() {
-    if (ending == null || told.isWhollyLost(ending)) {
-      return false;
-    }
-    for (ToldFailure failure : told.uncaughtBehind(ending, !exposures.isEmpty())) {
-      if (!nextStep.calls().isEmpty() && (exposures.isEmpty() || told.mustSend(nextStep.calls()))) {
-        // A neighbour's failure is logged with them, and is looked at again once they have left.
-        ending = exposures.isEmpty() ? null : ending;
-        return false;
+    switch (phase) {
+      case Replaying _ -> {}
+      case Halted it -> {
+        if (!open.any(call -> call.underWay() && !call.tentative)) {
+          endHalted(it);
+        }
       }
-      if (uncaught.endRunFor(failure, ending)) {
-        return true;
+      case Returned(Answer outcome) when nextStep.calls().isEmpty() && !awaitsUpdate() ->
+          finish(outcome);
+      case Running _, Returned _ -> {
+        if (nextStep.isDue()) {
+          logStep();
+        } else if (open.areAllHeldUp()) {
+          heldUp();
+        }
       }
     }
-    return false;
   }
 
-  private void finishOrStall() {
-    if (result != null && open.values().stream().noneMatch(it -> it.updates() && !it.tentative)) {
-      finish(
-          ending != null && told.isWhollyLost(ending) && result instanceof Answer.Rejected it
-              ? new Answer.Rejected(it.reason(), true)
-              : result);
-    } else if (!open.isEmpty() && open.values().stream().noneMatch(TaskCall::underWay)) {
-      nothingUnderWay();
-    }
+  /** True for the turn before {@link #returned} hears how. */
+  private boolean codeHasJustEnded() {
+    return phase instanceof Running && running != null && running.isDone();
+  }
+
+  private boolean awaitsUpdate() {
+    return open.any(it -> it.updates() && !it.tentative);
   }
 
   @Override
@@ -448,6 +486,9 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run {
   }
 
   private void logStep() {
+    if (sender.awaitsDirectory(nextStep.calls())) {
+      return;
+    }
     if (shard.batchFull()) {
       shard.afterCommit(this::advanceSoon);
     } else if (nextStep.write() instanceof List<TaskCall> logged) {
@@ -455,65 +496,31 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run {
         noteWork();
       }
       sender.sendAfterStep(logged, closer.latest());
-      if (nextStep.calls().isEmpty()) {
-        finishOrStall();
-      } else {
-        advanceSoon();
-      }
+      advanceSoon();
     } else {
       abandon();
     }
   }
 
-  /**
-   * A failure that may pass is told only now. Any sooner, another branch's next step would log the
-   * failure, and every retry would have to meet it again.
-   */
-  private void nothingUnderWay() {
-    for (TaskCall call : open.values()) {
-      if (call.state == State.STALLED) {
-        interrupt(UnfinishedTaskAnswers.causedBy(Objects.requireNonNull(call.failure)));
-        return;
-      }
-    }
-    FailureFindings findings = log.findings();
-    List<TaskCall> failed =
-        open.values().stream()
-            .filter(it -> it.state == State.FAILED)
-            .sorted(Comparator.comparingInt(it -> findings.turnOf(it.number)))
-            .toList();
-    if (failed.isEmpty()) {
-      closer.cannotGoOn(HostStats.Event.TASK_STRANDED, STRANDED);
+  /** A task that gave this one a key could not submit it anew, for that key would stay lost. */
+  private void heldUp() {
+    if (phase instanceof Running && open.areWhollyLost() && !log.hasKeyFromTask()) {
+      open.all().forEach(it -> releases.heard(it, Objects.requireNonNull(it.failure)));
+      finish(Objects.requireNonNull(open.all().iterator().next().failure));
+    } else if (open.any(it -> it.state != State.STRANDED)) {
+      interrupt(open.whyHeldUp());
     } else {
-      tellFailures(failed);
+      closer.cannotGoOn(HostStats.Event.TASK_STRANDED, UnfinishedTaskAnswers.STRANDED);
     }
   }
 
-  /**
-   * Stops at the first that the code is seen to act on. If there is none it tells all, so that the
-   * code's future fails if it can. Those that it is seen to catch go first, if need be in another
-   * run.
-   */
-  private void tellFailures(List<TaskCall> failed) {
-    nextStep.writeAnswers();
-    for (TaskCall call : failed) {
-      hear(call, Objects.requireNonNull(call.failure));
-      boolean caught = told.last().wasSeenCaught();
-      if (caught
-          && log.isMarked()
-          && log.findings().putOff(told.perhapsUncaught(false), told.perhapsUncaught(true))) {
-        closer.answer(INTERRUPTED);
-      } else if (!caught && call.updates() && result instanceof Answer.Confirmed) {
-        uncaught.leaveToNextRun(told.last());
-      }
-      if (closer.closed()
-          || result != null
-          || codeHasEnded()
-          || (caught && told.last().ledToCalls())) {
-        break;
-      }
+  private void endHalted(Halted halted) {
+    if (halted.ifNothingDone() instanceof Answer rejection && !open.mayHaveActed()) {
+      finish(rejection);
+    } else {
+      saveProgress();
+      closer.answer(halted.answer(), halted.reason());
     }
-    advanceSoon();
   }
 
   private void finish(Answer outcome) {
@@ -526,21 +533,23 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run {
     }
   }
 
-  /** Ends the run with no outcome, and leaves in the log what the next one will need. */
+  /** Ends the run with no outcome. */
   private void interrupt(Answer why) {
-    if (!closer.closed() && !replaying) {
-      nextStep.writeAnswers();
-      exposures.runEnded(open.values());
-    }
+    saveProgress();
     closer.answer(why);
   }
 
-  /** Ends the run for a fault of the task's own. If no actor has changed, nothing is half done. */
-  private void fault(Answer answer, String reason) {
-    if (!closer.closed() && !replaying && exposures.isEmpty()) {
-      log.unmark();
+  /** Leaves in the log what the next run will need. */
+  private void saveProgress() {
+    if (closer.closed() || phase instanceof Replaying) {
+      return;
     }
-    closer.answer(answer, Cause.FAULT, reason);
+    if (phase instanceof Halted || codeHasJustEnded()) {
+      nextStep.writeOutcomes();
+    } else {
+      nextStep.writeAnswers();
+    }
+    exposures.runEnded(open.all());
   }
 
   private void count(HostStats.Event event) {

@@ -32,7 +32,7 @@ final class TaskSender {
 
   TaskSender(
       Shard shard,
-      CallAttempt task,
+      PacedAnswers answers,
       TaskLog log,
       InDoubtUpdates exposures,
       TaskUpdateRelay relays,
@@ -41,11 +41,14 @@ final class TaskSender {
     this.log = log;
     this.exposures = exposures;
     this.relays = relays;
-    this.answers = new PacedAnswers(shard, task);
+    this.answers = answers;
     this.run = run;
   }
 
   void send(TaskCall call) {
+    if (call.state == State.TIMED_OUT) {
+      return;
+    }
     if (run.overdue()) {
       run.abandon();
       return;

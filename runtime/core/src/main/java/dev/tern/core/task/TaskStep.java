@@ -21,13 +21,16 @@ import org.jspecify.annotations.Nullable;
  * @param amended by number, updates of earlier steps whose exposure has changed. An entry that has
  *     any is an {@linkplain #amendment amendment}, and holds nothing else.
  * @param digest of the same calls. Disk format 6 had none.
+ * @param onlyOutcomes whether it holds only how updates and work of earlier steps have ended. It
+ *     says nothing of the calls that follow from that, and none of those has left.
  */
 record TaskStep(
     List<Told> heard,
     long fingerprint,
     InDoubtUpdate sent,
     Map<Integer, InDoubtUpdate> amended,
-    @Nullable CallsDigest digest) {
+    @Nullable CallsDigest digest,
+    boolean onlyOutcomes) {
   /** An answer to one of the task's calls, which are numbered from 0 as they are made. */
   record Told(int call, Answer answer) {
     private static final Answer RETRACTION = new Answer.InDoubt("(retracted)");
@@ -65,15 +68,24 @@ record TaskStep(
   }
 
   TaskStep(List<Told> heard, long fingerprint, InDoubtUpdate sent) {
-    this(heard, fingerprint, sent, Map.of(), null);
+    this(heard, fingerprint, sent, Map.of(), null, false);
   }
 
   static TaskStep amendment(InDoubtUpdate now, Map<Integer, InDoubtUpdate> amended) {
-    return new TaskStep(List.of(), 0, now, amended, null);
+    return new TaskStep(List.of(), 0, now, amended, null, false);
+  }
+
+  static TaskStep ofOutcomes(List<Told> outcomes, InDoubtUpdate now) {
+    return new TaskStep(outcomes, 0, now, Map.of(), null, true);
   }
 
   TaskStep withDigest(CallsDigest ofCalls) {
-    return new TaskStep(heard, fingerprint, sent, amended, ofCalls);
+    return new TaskStep(heard, fingerprint, sent, amended, ofCalls, false);
+  }
+
+  /** Whether a replay must have made just the calls that the task had by this entry. */
+  boolean fixesCalls() {
+    return !isAmendment() && !onlyOutcomes;
   }
 
   boolean isAmendment() {
@@ -98,7 +110,7 @@ record TaskStep(
     for (int left = in.readCount(); left > 0; left--) {
       amended.put(in.readVarInt(), InDoubtUpdate.read(in, writtenAtS));
     }
-    return new TaskStep(heard, fingerprint, sent, amended, null);
+    return new TaskStep(heard, fingerprint, sent, amended, null, false);
   }
 
   void write(Output out, WallClocks.Reading wall) {

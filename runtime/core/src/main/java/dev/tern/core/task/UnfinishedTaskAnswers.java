@@ -13,8 +13,16 @@ final class UnfinishedTaskAnswers {
           "the task has begun, and is now quarantined; retry with the same id once it is released");
   static final Answer TURNED_AWAY =
       new Answer.InDoubt(
-          "the task has begun, and one of its updates is quarantined or met a host whose build lacks"
+          "one of the task's calls is quarantined or met a host whose build lacks"
               + " it; retry with the same id after the release or the upgrade");
+  static final Answer WORK_FAILED =
+      new Answer.InDoubt(
+          "the task's blocking work has failed, and will be tried again; see the node's log, and retry"
+              + " with the same id");
+  static final Answer CODE_FAILED =
+      new Answer.InDoubt(
+          "the task's code has failed, and will be run again; see the node's log, and retry with the"
+              + " same id");
   static final Answer CUT_SHORT =
       new Answer.InDoubt("the task could not go on at this host; retry with the same id");
   static final Answer.InDoubt DIVERGED =
@@ -56,9 +64,9 @@ final class UnfinishedTaskAnswers {
       new Answer.InDoubt(
           "the task is part done, and its log has expired; look at the actors that it calls");
 
-  static final Answer RESULT_UNREADABLE =
+  static final Answer.InDoubt RESULT_UNREADABLE =
       new Answer.InDoubt(
-          "the task is part done, and this build cannot read the result of one of its calls; deploy"
+          "the task may be part done, and this build cannot read the result of one of its calls; deploy"
               + " a build that can");
 
   static final Answer KEY_LOST =
@@ -70,7 +78,7 @@ final class UnfinishedTaskAnswers {
 
   /** Whether an answer shows that the task which gave it had no outcome yet. */
   static boolean saysUnfinished(Answer answer) {
-    return answer.equals(INTERRUPTED) || answer.equals(TURNED_AWAY) || answer.equals(QUARANTINED);
+    return answer.equals(INTERRUPTED) || answer.equals(WORK_FAILED) || answer.equals(CODE_FAILED) || answer.equals(TURNED_AWAY) || answer.equals(QUARANTINED);
   }
 
   /** Whether a run that ended so was only kept waiting, by something that passes by itself. */

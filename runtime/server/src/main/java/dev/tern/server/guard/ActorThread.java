@@ -331,11 +331,6 @@ final class ActorThread {
             || top.getClassName().equals("sun.nio.ch.SocketDispatcher"));
   }
 
-  /** Null unless a step of a task is running. */
-  @Nullable TaskContext task() {
-    return depth > 0 && context instanceof TaskContext it ? it : null;
-  }
-
   private @Nullable String key() {
     return switch (context) {
       case Context it -> it.key();

@@ -4,7 +4,6 @@ import static java.lang.constant.ConstantDescs.CD_Object;
 import static java.lang.constant.ConstantDescs.CD_int;
 import static java.lang.constant.ConstantDescs.CD_void;
 import static java.lang.constant.ConstantDescs.CLASS_INIT_NAME;
-import static java.lang.constant.ConstantDescs.INIT_NAME;
 import static java.lang.constant.ConstantDescs.MTD_void;
 
 import java.lang.classfile.ClassFile;
@@ -21,7 +20,6 @@ import java.lang.classfile.TypeKind;
 import java.lang.classfile.instruction.BranchInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LabelTarget;
-import java.lang.classfile.instruction.NewObjectInstruction;
 import java.lang.classfile.instruction.NewPrimitiveArrayInstruction;
 import java.lang.classfile.instruction.NewReferenceArrayInstruction;
 import java.lang.constant.ClassDesc;
@@ -35,18 +33,12 @@ final class CheckWeaver implements CodeTransform {
   static final ClassDesc CHECKS = ClassDesc.of(RunChecks.class.getName());
   private static final ClassDesc FUTURE = ClassDesc.of(CompletableFuture.class.getName());
 
-  private static final Set<String> FUTURE_MAKERS =
-      Set.of("allOf", "anyOf", "completedFuture", "failedFuture");
-
   private final Set<Label> passed = new HashSet<>();
 
   /**
    * The labels since the last instruction that may allocate. A loop to one cannot fill the heap.
    */
   private final Set<Label> sinceAllocation = new HashSet<>();
-
-  /** A subclass calls the constructor too, but leaves no future on the stack. */
-  private int futuresUnderConstruction;
 
   /** Throws {@link IllegalArgumentException} if the class cannot be woven. */
   static byte[] weave(byte[] original, ClassHierarchyResolver hierarchy, KnownCalls calls) {
@@ -101,16 +93,6 @@ final class CheckWeaver implements CodeTransform {
           code.invokestatic(CHECKS, "pollInLoop", MTD_void).with(element);
       case InvokeInstruction call when isJoin(call) ->
           code.invokestatic(CHECKS, "join", MethodTypeDesc.of(CD_Object, FUTURE));
-      case InvokeInstruction call when makesFuture(call) ->
-          code.with(element).invokestatic(CHECKS, "madeByJdk", MethodTypeDesc.of(FUTURE, FUTURE));
-      case NewObjectInstruction it when it.className().asSymbol().equals(FUTURE) -> {
-        futuresUnderConstruction++;
-        code.with(element);
-      }
-      case InvokeInstruction call when futuresUnderConstruction > 0 && constructsFuture(call) -> {
-        futuresUnderConstruction--;
-        code.with(element).invokestatic(CHECKS, "constructed", MethodTypeDesc.of(FUTURE, FUTURE));
-      }
       default -> code.with(element);
     }
   }
@@ -144,16 +126,6 @@ final class CheckWeaver implements CodeTransform {
           true;
       default -> false;
     };
-  }
-
-  private static boolean makesFuture(InvokeInstruction call) {
-    return call.opcode() == Opcode.INVOKESTATIC
-        && call.owner().asSymbol().equals(FUTURE)
-        && FUTURE_MAKERS.contains(call.name().stringValue());
-  }
-
-  private static boolean constructsFuture(InvokeInstruction call) {
-    return call.name().equalsString(INIT_NAME) && call.owner().asSymbol().equals(FUTURE);
   }
 
   private static boolean isJoin(InvokeInstruction call) {

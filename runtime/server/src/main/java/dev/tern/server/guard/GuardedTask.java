@@ -7,6 +7,7 @@ import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Request;
 import dev.tern.api.spi.RunStopped;
 import dev.tern.core.ActorId;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * Makes each step of a task a run of its own. If a later step than the first is stopped, the task's
  * future fails with the stop, whatever the code made of it, and the code is told nothing more.
  */
-final class GuardedTask implements TaskContext {
+final class GuardedTask {
   /** By then the run of the task has ended, and nobody waits for the work. */
   private static final long BLOCKING_LIMIT_MS = 3 * 60_000;
 
@@ -48,7 +49,7 @@ final class GuardedTask implements TaskContext {
     CompletableFuture<byte[]> running;
     ActorThread thread = ActorThread.enter(code, methodId, context);
     try {
-      running = type.start(methodId, arguments, this);
+      running = type.start(methodId, arguments, context());
       // A future keeps what its callbacks throw, so the run that fails it has to be told.
       if (running.state() == Future.State.FAILED) {
         RunChecks.caught(running.exceptionNow());
@@ -72,6 +73,11 @@ final class GuardedTask implements TaskContext {
     return outcome;
   }
 
+  /** The context that the code is started with. */
+  TaskContext context() {
+    return new Guarded(context);
+  }
+
   private <T> void step(Consumer<T> listener, T heard) {
     if (stopped) {
       return;
@@ -91,6 +97,43 @@ final class GuardedTask implements TaskContext {
       outcome.completeExceptionally(e);
     }
   }
+
+  /** A handler that has caught the stop must not act on it: another host may not be stopped. */
+  private void checkUse() {
+    checkThread();
+    if (currentStop() instanceof RunStopped stop) {
+      throw stop;
+    }
+  }
+
+  /** What the context keeps belongs to the loop, and a retry must see it used in the same order. */
+  private void checkThread() {
+    if (!Thread.currentThread().equals(loop)) {
+      throw new IllegalStateException(
+          "a task used its context on another thread; wait for other threads within"
+              + " context.blocking, and chain calls to the future that it returns");
+    }
+  }
+
+  private static @Nullable RunStopped currentStop() {
+    return ActorThread.current() instanceof ActorThread thread ? thread.stop() : null;
+  }
+
+  private static <T> void settle(CompletableFuture<T> future, T value, @Nullable Throwable e) {
+    if (e == null) {
+      future.complete(value);
+    } else {
+      future.completeExceptionally(e);
+    }
+  }
+
+  /** What the code is given for one of the task's contexts. */
+  private final class Guarded implements TaskContext {
+    private final TaskContext context;
+
+    Guarded(TaskContext context) {
+      this.context = context;
+    }
 
   @Override
   public void call(Request request, Consumer<Answer> listener) {
@@ -119,38 +162,9 @@ final class GuardedTask implements TaskContext {
     return told;
   }
 
-  /** A handler that has caught the stop must not act on it: another host may not be stopped. */
-  private void checkUse() {
-    checkThread();
-    if (currentStop() instanceof RunStopped stop) {
-      throw stop;
-    }
-  }
-
-  /** What the context keeps belongs to the loop, and a retry must see it used in the same order. */
-  private void checkThread() {
-    if (!Thread.currentThread().equals(loop)) {
-      throw new IllegalStateException(
-          "a task used its context on another thread; wait for other threads within"
-              + " context.blocking, and chain calls to the future that it returns");
-    }
-  }
-
-  private static @Nullable RunStopped currentStop() {
-    return ActorThread.current() instanceof ActorThread thread ? thread.stop() : null;
-  }
-
-  static <T> void settle(CompletableFuture<T> future, T value, @Nullable Throwable e) {
-    if (e == null) {
-      future.complete(value);
-    } else {
-      future.completeExceptionally(e);
-    }
-  }
-
   @Override
-  public <T> CompletableFuture<T> newFuture() {
-    return context.newFuture();
+  public TaskContext within(Duration limit) {
+    return new Guarded(context.within(limit));
   }
 
   @Override
@@ -179,4 +193,5 @@ final class GuardedTask implements TaskContext {
   public <S> S service(Class<S> type) {
     return context.service(type);
   }
+}
 }

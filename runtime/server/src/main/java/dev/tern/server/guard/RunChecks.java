@@ -1,6 +1,5 @@
 package dev.tern.server.guard;
 
-import dev.tern.api.TaskContext;
 import dev.tern.api.spi.RunStopped;
 import dev.tern.core.MemoryErrors;
 import java.util.concurrent.CancellationException;
@@ -104,33 +103,6 @@ public final class RunChecks {
     if (error != null && ActorThread.current() instanceof ActorThread thread) {
       thread.ranOut(error);
     }
-  }
-
-  /**
-   * Follows each static method that makes a future, such as {@code allOf}. Within a task it gives
-   * one of the task's own in its place, which shows the handlers that are chained to it.
-   */
-  public static <T> CompletableFuture<T> madeByJdk(CompletableFuture<T> made) {
-    if (!(currentTask() instanceof TaskContext task)) {
-      return made;
-    }
-    CompletableFuture<T> own = task.newFuture();
-    if (made.isDone()) {
-      var _ = made.whenComplete((value, failure) -> GuardedTask.settle(own, value, failure));
-      return own;
-    }
-    // A callback for each would overflow the stack if joins of joins end together.
-    own.complete(null);
-    return own.thenCompose(_ -> made);
-  }
-
-  /** The same for {@code new CompletableFuture}, which the code itself will complete. */
-  public static <T> CompletableFuture<T> constructed(CompletableFuture<T> made) {
-    return currentTask() instanceof TaskContext task ? task.newFuture() : made;
-  }
-
-  private static @Nullable TaskContext currentTask() {
-    return ActorThread.current() instanceof ActorThread thread ? thread.task() : null;
   }
 
   /** Stands in for {@link CompletableFuture#join}, which an interrupt does not end. */

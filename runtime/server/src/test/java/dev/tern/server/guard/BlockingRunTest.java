@@ -196,20 +196,24 @@ final class BlockingRunTest {
   }
 
   @Test
-  @ExpectedToFail("E92")
-  void norDoesTheInterruptOfWorkThatWaits() {
+  void workThatWaitsUnderALockIsInterruptedAndSoMayUndoItsChange() {
     long[] purses = {100, 0};
     Callable<Object> transfer =
         () -> {
           synchronized (this) {
             purses[0] -= 30;
-            Thread.sleep(20_000);
+            try {
+              Thread.sleep(20_000);
+            } catch (InterruptedException e) {
+              purses[0] += 30;
+              throw e;
+            }
             return purses[1] += 30;
           }
         };
 
-    assertThat(start(transfer, 100)).succeedsWithin(PATIENCE);
-    assertThat(purses).containsExactly(70, 30);
+    assertThat(start(transfer, 100)).succeedsWithin(PATIENCE).isInstanceOf(InterruptedException.class);
+    assertThat(purses).containsExactly(100, 0);
   }
 
   @Test

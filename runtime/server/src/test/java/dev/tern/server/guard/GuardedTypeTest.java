@@ -97,7 +97,7 @@ class GuardedTypeTest {
               reached.add(method);
               return null;
             });
-    TaskContext task = new GuardedTask(new ActorCode("a test", null, 60_000), 1, bare);
+    TaskContext task = new GuardedTask(new ActorCode("a test", null, 60_000), 1, bare).context();
     List<Runnable> uses =
         List.of(
             () -> task.call(null, _ -> {}),

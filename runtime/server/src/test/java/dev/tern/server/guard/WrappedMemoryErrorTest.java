@@ -88,7 +88,7 @@ class WrappedMemoryErrorTest {
                       case "newFuture" -> new CompletableFuture<>();
                       default -> "key";
                     }));
-    ActorType<?> type = typeThat(_ -> task.blocking(() -> "").thenApply(_ -> runOut()));
+    ActorType<?> type = typeThat(_ -> task.context().blocking(() -> "").thenApply(_ -> runOut()));
     CompletableFuture<byte[]> outcome = task.start(type, new Input(NOTHING));
 
     work.complete("done");

@@ -10,6 +10,7 @@ import dev.tern.api.Rejected;
 import dev.tern.api.TaskContext;
 import dev.tern.api.Tentative;
 import dev.tern.api.Tern;
+import dev.tern.api.TimedOut;
 import dev.tern.api.View;
 import dev.tern.api.Watch;
 import dev.tern.api.spi.codec.Shape;
@@ -26,6 +27,10 @@ public record Target(
     @Nullable String idempotencyKey,
     long ifVersion,
     boolean moveHere) {
+  /** What a task is told of a call whose time is up. Logs hold it, and no host answers so. */
+  public static final Answer TIMED_OUT =
+      new Answer.Refused(Answer.Cause.TIMED_OUT, "a call of the task did not succeed in its time");
+
   private static final byte[] NOTHING = {};
 
   public static Target of(Tern tern, String key) {
@@ -111,7 +116,7 @@ public record Target(
   /**
    * Nothing may be thrown into the event loop that brought the answer, or the future would hang.
    * But a task's must hang if the result of its update cannot be read, since its code might make up
-   * for an update that was applied. So must that of a query which a later build can read. The throw
+   * for an update that was applied. So must that of a query that another build has answered. The throw
    * ends that run.
    */
   private <T> void settle(
@@ -120,7 +125,7 @@ public record Target(
       future.complete(reader.apply(answer));
     } catch (RuntimeException failure) {
       if (tern instanceof TaskContext
-          && (method.kind() != ActorMethod.Kind.QUERY || failure instanceof NewerArgument)
+          && (method.kind() != ActorMethod.Kind.QUERY || failure instanceof Malformed)
           && (answer instanceof Answer.Confirmed || answer instanceof Answer.Tentative)) {
         throw failure;
       }
@@ -181,6 +186,7 @@ public record Target(
     return switch (answer) {
       case Answer.Rejected(String reason, boolean lost, _) ->
           lost ? new Lost(reason) : new Rejected(reason);
+      case Answer.Refused it when it.equals(TIMED_OUT) -> new TimedOut(it.reason());
       case Answer.Refused(Answer.Cause cause, String reason) -> new Refused(cause, reason);
       case Answer.InDoubt(String reason) -> new InDoubt(reason);
       case Answer.Invalid(Answer.Flaw flaw, String reason) -> new Invalid(flaw, reason);

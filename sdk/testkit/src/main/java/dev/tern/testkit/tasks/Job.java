@@ -15,7 +15,7 @@ public record Job(long id, String path, List<Branch> branches) {
     COLLECT,
     /** Makes the very same update twice, and then posts each answer. */
     TWINS,
-    /** Chooses a wallet by a query's answer, or by its failure. */
+    /** Chooses a wallet by a query's answer, or by its timeout. */
     CHOOSE,
     /** Mints a key once another update is answered, and posts to it. */
     MINT,
@@ -23,7 +23,7 @@ public record Job(long id, String path, List<Branch> branches) {
     DRAW,
     /** Posts what blocking work gave, which is new each time and may fail. */
     LOOK_UP,
-    /** Posts what blocking work gave, which never changes but cannot be logged. */
+    /** Posts what blocking work gave, as a record. */
     LOOK_UP_OBJECT,
     /** Calls a task of another actor. */
     NEST,
@@ -31,7 +31,7 @@ public record Job(long id, String path, List<Branch> branches) {
     POOL,
     /** Calls a task of a multi-instance actor. */
     NEST_IN_POOL,
-    /** Posts once it has caught two failures of blocking work, side by side. */
+    /** Posts once it has caught a rejection and a timeout of blocking work, side by side. */
     RECOVER,
     /** Posts to a key of a region that never joins, and then posts that this failed. */
     STRAY,
@@ -49,12 +49,12 @@ public record Job(long id, String path, List<Branch> branches) {
       String step = path + i;
       List<String> endings =
           switch (branches.get(i).kind()) {
-            case COLLECT, CHOOSE, DRAW, LOOK_UP -> List.of("", "a");
+            case COLLECT, CHOOSE, DRAW, LOOK_UP, POOL -> List.of("", "a");
             case TWINS -> List.of("=", "a", "b");
             case MINT -> List.of("", "a", "b");
             case LOOK_UP_OBJECT, RECOVER -> List.of("");
             case NEST, NEST_IN_POOL -> List.of(".0", ".0a", ".1", ".1a", ".1b");
-            case POOL, STRAY -> List.of("a");
+            case STRAY -> List.of("a");
             case GAMBLE -> List.of();
           };
       endings.forEach(ending -> steps.add(step + ending));

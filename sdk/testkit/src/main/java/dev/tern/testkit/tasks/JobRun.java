@@ -2,16 +2,16 @@ package dev.tern.testkit.tasks;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.tern.api.Lost;
+import dev.tern.api.Rejected;
 import dev.tern.api.TaskContext;
 import dev.tern.api.Tentative;
 import dev.tern.testkit.tasks.Job.Branch;
 import dev.tern.testkit.tasks.Job.Kind;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.random.RandomGenerator;
 
 /** The code of the tasks. It notes postings in the order that their answers come. */
@@ -46,7 +46,7 @@ final class JobRun {
               post(step + "=", it.wallet(), "").thenCompose(count -> own(step + "a", count)),
               post(step + "=", it.wallet(), "").thenCompose(count -> own(step + "b", count)));
       case CHOOSE ->
-          WalletRef.of(context, it.wallet())
+          WalletRef.of(context.within(Duration.ofMillis(300)), it.wallet())
               .count()
               .exceptionally(_ -> -1)
               .thenCompose(count -> post(step, count % 2 == 0 ? it.wallet() : it.other(), count))
@@ -65,15 +65,17 @@ final class JobRun {
               .thenCompose(found -> post(step, it.wallet(), found))
               .thenCompose(count -> own(step + "a", count));
       case LOOK_UP_OBJECT ->
-          context.blocking(() -> it).thenCompose(found -> post(step, found.wallet(), ""));
+          context
+              .blocking(() -> new Branch(it.kind(), it.wallet(), "" + lookUp(outside)))
+              .thenCompose(found -> post(step, found.wallet(), found.other()));
       case NEST ->
           WalletRef.of(context, it.wallet()).work(nested(step, it)).thenAccept(made::addAll);
       case POOL -> pool(step).thenCompose(count -> own(step + "a", count));
       case NEST_IN_POOL ->
           SharedWalletRef.of(context, POOL).work(nested(step, it)).thenAccept(made::addAll);
       case RECOVER ->
-          failInVain()
-              .thenCombine(failInVain(), Boolean::logicalOr)
+          failInVain(context, new Rejected("declined"))
+              .thenCombine(failInVain(context.within(Duration.ofSeconds(1)), new IOException("away")), Boolean::logicalOr)
               .thenCompose(_ -> post(step, it.wallet(), ""));
       case STRAY -> post(step, NOWHERE, "").exceptionallyCompose(_ -> own(step + "a", "astray"));
       case GAMBLE ->
@@ -83,11 +85,11 @@ final class JobRun {
     };
   }
 
-  private CompletableFuture<Boolean> failInVain() {
+  private static CompletableFuture<Boolean> failInVain(TaskContext context, Exception failure) {
     return context
         .<Boolean>blocking(
             () -> {
-              throw new IOException("declined");
+              throw failure;
             })
         .exceptionally(_ -> false);
   }
@@ -123,14 +125,7 @@ final class JobRun {
         .tentatively()
         .post(posting)
         .thenCompose(Tentative::verdict)
-        .thenApply(verdict -> note(posting, verdict.result()))
-        .exceptionally(
-            failure -> {
-              if (failure.getCause() instanceof Lost) {
-                return -1;
-              }
-              throw new CompletionException(failure.getCause());
-            });
+        .thenApply(verdict -> note(posting, verdict.result()));
   }
 
   private int note(Posting posting, int count) {

@@ -68,11 +68,8 @@ public final class TaskWorkload {
     this.world = cluster.world();
     this.clients = clients;
     this.wallets = IntStream.range(0, world.random().nextInt(2, 9)).mapToObj(i -> "w" + i).toList();
-    List<Kind> drawn =
-        Stream.of(Kind.values()).filter(it -> it == Kind.COLLECT || world.chance(0.5)).toList();
-    // A failure that is not caught rejects its task, if it comes thrice beside those that are.
     this.kinds =
-        drawn.stream().filter(it -> it != Kind.RECOVER || !drawn.contains(Kind.LOOK_UP)).toList();
+        Stream.of(Kind.values()).filter(it -> it == Kind.COLLECT || world.chance(0.5)).toList();
     this.gapMs = 60L << world.random().nextInt(3);
     this.moveShare = world.random().nextBoolean() ? 0 : world.random().nextDouble(0.4);
   }

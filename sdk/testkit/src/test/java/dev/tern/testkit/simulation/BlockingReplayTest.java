@@ -17,6 +17,7 @@ import dev.tern.testkit.treasury.TreasuryType;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
+import java.net.URISyntaxException;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
@@ -35,64 +36,18 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** A retry is told the very ending that its first run was told, or does the work again. */
 final class BlockingReplayTest {
   /** Holds more than plain values, so that no log can. */
-  private static final class Unreachable extends IOException {
+  private static final class Unreachable extends Rejected {
     private static final long serialVersionUID = 1;
 
     private final URI address = URI.create("https://bank.example");
 
+    Unreachable() {
+      super("");
+    }
+
     @Override
     public String getMessage() {
       return address.toString();
-    }
-  }
-
-  /** A copy of it would lack its status. */
-  private static final class BadResponse extends IOException {
-    private static final long serialVersionUID = 1;
-
-    private final transient int status;
-
-    BadResponse(int status) {
-      this.status = status;
-    }
-
-    @Override
-    public String getMessage() {
-      return "status " + status;
-    }
-  }
-
-  private static final class LoadedLate {
-    @SuppressWarnings("StaticAssignmentOfThrowable") // Applications do keep such constants.
-    static final IOException CLOSED = new IOException("closed");
-  }
-
-  private static final class Refilling implements Bank {
-    @SuppressWarnings("StaticAssignmentOfThrowable") // Applications do keep such constants.
-    static final IOException DECLINED = new IOException("declined");
-
-    @Override
-    public String ask() throws IOException {
-      throw (IOException) DECLINED.fillInStackTrace();
-    }
-  }
-
-  private static final class RefillingByReference implements Bank {
-    @Override
-    public String ask() throws IOException {
-      try {
-        return Optional.<String>empty().orElseThrow(Refilling.DECLINED::fillInStackTrace);
-      } catch (Throwable thrown) {
-        throw (IOException) thrown;
-      }
-    }
-  }
-
-  private static final class Retracing implements Bank {
-    @Override
-    public String ask() throws IOException {
-      Refilling.DECLINED.setStackTrace(Thread.currentThread().getStackTrace());
-      throw Refilling.DECLINED;
     }
   }
 
@@ -108,44 +63,41 @@ final class BlockingReplayTest {
     scenario.call(scenario.inEast, TreasuryRef.Requests.change("far", 0));
   }
 
-  static Stream<Supplier<Exception>> failures() {
-    return Stream.of(
-        () -> new IOException("the bank is down"),
-        () -> new SQLException("deadlock", "40P01", new IllegalStateException("two locks")),
-        () -> new Bank.Declined(51),
-        () -> new Rejected("no ".repeat(1000)));
+  static Stream<Rejected> rejections() {
+    return Stream.of(new Bank.Declined(51), new Rejected("no ".repeat(1000)));
   }
 
   @ParameterizedTest
-  @MethodSource("failures")
-  void aRetryIsToldTheExceptionThatTheFirstRunCaught(Supplier<Exception> failure) {
-    bank =
-        () -> {
-          throw failure.get();
-        };
+  @MethodSource("rejections")
+  void aRetryIsToldTheRejectionThatTheFirstRunCaught(Rejected rejection) {
+    bank = throwing(rejection);
 
-    assertThat(heardByRetry(() -> "paid")).isEqualTo(Bank.describe(failure.get()));
+    assertThat(heardByRetry(() -> "paid")).isEqualTo(rejection.toString());
   }
 
   @Test
-  @ExpectedToFail("E151")
-  void orOneThatHoldsMoreThanPlainValues() {
-    aRetryIsToldTheExceptionThatTheFirstRunCaught(Unreachable::new);
+  void everyRunIsToldOnlyTheReasonOfOneThatHoldsMoreThanPlainValues() {
+    bank = throwing(new Unreachable());
+    Object calm = scenario.confirmed(scenario.inWest, TreasuryRef.Requests.askBank("crown", "far"));
+
+    assertThat(heardByRetry(() -> "paid"))
+        .isEqualTo(calm)
+        .isEqualTo(new Rejected("https://bank.example").toString());
   }
 
-  @Test
-  void andOneWhoseCauseAThreadOfTheJdkMade() {
-    bank = onAnotherThread(Optional.<String>empty()::orElseThrow);
-
-    assertThat(heardByRetry(() -> "paid")).contains("caused by java.util.NoSuchElementException");
-    assertThat(scenario.cluster.count(HostStats.Event.TASK_WORK_REDONE)).isZero();
+  static Stream<Exception> failuresThatMayPass() {
+    return Stream.of(
+        new IOException("the bank is down"),
+        new SQLException("deadlock", "40P01", new IllegalStateException("two locks")),
+        new ExecutionException(new IOException("reset", new URISyntaxException("", "none"))));
   }
 
-  @Test
-  void andOneWhoseCauseAThreadOfALibraryMade() {
-    bank = onAnotherThread(() -> "paid".substring(5));
+  @ParameterizedTest
+  @MethodSource("failuresThatMayPass")
+  void noRunIsToldAnyOtherException(Exception failure) {
+    bank = throwing(failure);
 
-    assertThat(heardByRetry(() -> "paid")).contains("caused by");
+    assertThat(heardByRetry(() -> "paid")).isEqualTo("ends in 64");
   }
 
   @Test
@@ -173,58 +125,10 @@ final class BlockingReplayTest {
     assertThat(heardByRetry(() -> "paid")).isEqualTo("ends in 61");
   }
 
-  static Stream<Arguments> failuresThatNoLogHoldsAsTheyAre() {
-    String standIn = WorkFailed.class.getName() + ": ";
-    return Stream.of(
-        throwing(Unreachable::new, standIn + "https://bank.example"),
-        throwing(
-            () -> new BadResponse(402),
-            standIn + "status 402, caused by null, for " + BadResponse.class.getName()),
-        throwing(() -> new IOException("x".repeat(100_000)), standIn + "xxx"),
-        throwing(
-            () -> new ExecutionException("async", new BadResponse(402)),
-            "ExecutionException: async, caused by " + standIn + "status 402"),
-        throwing(() -> Bank.CLOSED, "closed, caused by null, a constant"),
-        throwing(() -> new UncheckedIOException(Bank.CLOSED), "closed, a constant"),
-        throwing(() -> Bank.FROZEN, "Rejected: frozen"),
-        throwing(() -> LoadedLate.CLOSED, "IOException: closed"),
-        Arguments.of(new Refilling(), "IOException: declined"),
-        Arguments.of(new RefillingByReference(), "IOException: declined"),
-        Arguments.of(new Retracing(), "IOException: declined"));
-  }
-
-  private static Arguments throwing(Supplier<Exception> failure, String heard) {
-    Bank failing =
-        () -> {
-          throw failure.get();
-        };
-    return Arguments.of(failing, heard);
-  }
-
-  @ParameterizedTest
-  @MethodSource("failuresThatNoLogHoldsAsTheyAre")
-  void aRetryIsToldWhatACalmRunIsThoughTheWorkWouldNowSucceed(Bank failing, String heard) {
-    bank = failing;
-    Object calm = scenario.confirmed(scenario.inWest, TreasuryRef.Requests.askBank("crown", "far"));
-
-    assertThat(heardByRetry(() -> "paid")).isEqualTo(calm).contains(heard);
-    assertThat(scenario.cluster.count(HostStats.Event.TASK_WORK_REDONE)).isZero();
-  }
-
-  @Test
-  void aFirstRunIsToldTheVeryConstantThatItsWorkThrew() {
-    bank =
-        () -> {
-          throw Bank.CLOSED;
-        };
-
-    assertThat(scenario.confirmed(scenario.inWest, TreasuryRef.Requests.askBank("crown", "far")))
-        .isEqualTo(Bank.describe(Bank.CLOSED));
-  }
-
-  /** As an asynchronous client, whose future the work waits for. */
-  private static Bank onAnotherThread(Supplier<String> ask) {
-    return () -> CompletableFuture.supplyAsync(ask, Thread.ofPlatform()::start).get();
+  private static Bank throwing(Exception failure) {
+    return () -> {
+      throw failure;
+    };
   }
 
   /** Stops the task after its work, and returns what the run that ends it says of that work. */

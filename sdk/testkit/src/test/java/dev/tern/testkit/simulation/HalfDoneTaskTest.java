@@ -2,6 +2,7 @@ package dev.tern.testkit.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.api.Rejected;
 import dev.tern.api.Services;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
@@ -29,7 +30,7 @@ final class HalfDoneTaskTest {
   void settleTheTreasury() {
     Bank bank =
         () -> {
-          throw new IOException("declined");
+          throw new Rejected("declined");
         };
     scenario.deploy(
         new Catalog(
@@ -50,7 +51,7 @@ final class HalfDoneTaskTest {
   }
 
   @Test
-  void aTaskGoesOnFromTwoFailuresThatItCaughtSideBySide() {
+  void aTaskGoesOnFromTwoRejectionsThatItCaughtSideBySide() {
     retry(TellerRef.Requests.askTwiceAndRefund("crown"));
 
     assertThat(balance()).isZero();
@@ -80,15 +81,18 @@ final class HalfDoneTaskTest {
   }
 
   @Test
-  @ExpectedToFail("E180")
-  void suchATaskEndsThoughNoBuildCanReadTheResult() {
+  void suchATaskStaysListedWhileNoBuildCanReadTheResult() {
     Teller.STRICT.set(true);
     try {
-      assertThat(retry(TellerRef.Requests.depositOrRefund("crown", "other")))
-          .isInstanceOfAny(Answer.Confirmed.class, Answer.Rejected.class);
+      scenario.call(scenario.inWest, TellerRef.Requests.depositOrRefund("crown", "other"));
+      scenario.world.runForMs(20 * 60_000);
     } finally {
       Teller.STRICT.set(false);
     }
+
+    assertThat(scenario.west.nodes().getFirst().stuckTasks())
+        .singleElement()
+        .matches(it -> it.reason().contains("cannot read"));
     assertThat(balance()).isEqualTo(-1);
   }
 

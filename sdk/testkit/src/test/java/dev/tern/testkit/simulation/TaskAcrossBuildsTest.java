@@ -156,10 +156,10 @@ final class TaskAcrossBuildsTest {
           """
           int code; | int code; public void more() {} | Closed
           int code; | int code; String added;         | Closed
-          int code; | long code;                      | Throwable
-          Closed    | Shut                            | Throwable
+          int code; | long code;                      | Rejected
+          Closed    | Shut                            | Rejected
           """)
-  void itsWorkIsNotDoneAgainIfTheClassOfItsFailureChanges(
+  void itsWorkIsNotDoneAgainIfTheClassOfItsRejectionChanges(
       String pattern, String replacement, String toldAs) {
     String first =
         FIRST.replace(
@@ -171,15 +171,14 @@ final class TaskAcrossBuildsTest {
                 .thenCompose(_ -> context.together
                 """
                     .formatted(toldAs))
-            + "static class Closed extends Exception { int code; }";
+            + "static class Closed extends Rejected { int code; Closed() { super(\"no\"); } }";
 
     assertThat(endUnder(first, pattern, replacement)).isInstanceOf(Answer.Confirmed.class);
     assertThat(runsOfWork).isOne();
   }
 
   @Test
-  @ExpectedToFail("E1107")
-  void orThatItMakesInTurn() {
+  void oneWhoseCallsInTurnChangePlacesIsListedAndEndsUnderTheOldOrder() {
     String first =
         FIRST.replace(
             ".thenCompose(_ -> context.together",
@@ -189,7 +188,55 @@ final class TaskAcrossBuildsTest {
             .thenCompose(_ -> context.together
             """);
 
-    assertThat(endUnder(first, "GOLD, GEMS", "GEMS, GOLD")).isInstanceOf(Answer.Confirmed.class);
+    assertListedUnder(first, "GOLD, GEMS", "GEMS, GOLD", "the same calls");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"long cents, String id", "int cents"})
+  void itsWorkIsNotDoneAgainIfTheRecordOfItsResultChanges(String components) {
+    String first = withCharge("new Charge(\"c\", 499)");
+    String made = components.startsWith("long") ? "new Charge(1, \"d\")" : "new Charge(1)";
+
+    assertThat(
+            endUnder(
+                first,
+                "(?s)new Charge\\(\"c\", 499\\)(.*)String id, int cents",
+                made + "$1" + components))
+        .isInstanceOf(Answer.Confirmed.class);
+    assertThat(runsOfWork).isOne();
+  }
+
+  @Test
+  void andNoComponentThatTheLogLacksIsMadeUp() {
+    assertListedUnder(
+        withCharge("new Charge(\"c\", 499)"), "(?s)499\\);(.*)int cents", "499, 5);$1int cents, int tax", "lacks Charge.tax");
+    assertThat(runsOfWork).isOne();
+  }
+
+  private static String withCharge(String made) {
+    return FIRST.replace(
+            ".thenCompose(_ -> context.together",
+            """
+            .thenApply(_ -> context.service(Runnable.class))
+            .thenCompose(work -> context.blocking(() -> { work.run(); return %s; }))
+            .thenAccept(it -> { if (it.cents() != 499) throw new Rejected("another charge"); })
+            .thenCompose(_ -> context.together
+            """
+                .formatted(made))
+        + "record Charge(String id, int cents) {}";
+  }
+
+  private void assertListedUnder(String first, String pattern, String replacement, String reason) {
+    assertThat(endUnder(first, pattern, replacement)).isInstanceOf(Answer.InDoubt.class);
+    scenario.world.runForMs(30_000);
+    assertThat(scenario.west.nodes().getFirst().stuckTasks())
+        .singleElement()
+        .matches(it -> it.reason().contains(reason));
+    assertThat(List.of(potions("ana"), potions("bo"))).containsExactly(7L, 10L);
+
+    scenario.deploy(build(first));
+    scenario.world.runForMs(15_000);
+    assertThat(List.of(potions("ana"), potions("bo"))).containsExactly(7L, 13L);
   }
 
   @Test

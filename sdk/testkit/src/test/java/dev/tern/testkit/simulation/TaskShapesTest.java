@@ -1,7 +1,6 @@
 package dev.tern.testkit.simulation;
 
 import static dev.tern.testkit.treasury.Courier.Form.ALL;
-import static dev.tern.testkit.treasury.Courier.Form.ALL_BY_JDK;
 import static dev.tern.testkit.treasury.Courier.Form.COMBINE;
 import static dev.tern.testkit.treasury.Courier.Form.COUNT_FAILURE;
 import static dev.tern.testkit.treasury.Courier.Form.DECLINED;
@@ -16,6 +15,9 @@ import static dev.tern.testkit.treasury.Courier.Form.REFUND_AND_THROW;
 import static dev.tern.testkit.treasury.Courier.Form.REFUND_UNAWAITED;
 import static dev.tern.testkit.treasury.Courier.Form.REJECT;
 import static dev.tern.testkit.treasury.Courier.Form.RETHROW;
+import static dev.tern.testkit.treasury.Courier.Form.TIMED_QUERY_LEG;
+import static dev.tern.testkit.treasury.Courier.Form.TIMED_TRADE_LEG;
+import static dev.tern.testkit.treasury.Courier.Form.TIMED_WORK_LEG;
 import static dev.tern.testkit.treasury.Courier.Form.TRADE_LEG;
 import static dev.tern.testkit.treasury.Courier.Form.WORK_LEG;
 import static dev.tern.testkit.treasury.Courier.Form.WRAP;
@@ -32,31 +34,35 @@ import dev.tern.testkit.treasury.Courier.Form;
 import dev.tern.testkit.treasury.Courier.Plan;
 import dev.tern.testkit.treasury.CourierRef;
 import dev.tern.testkit.treasury.CourierType;
+import dev.tern.testkit.world.World;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
- * A task of any shape ends as its code says. A leg that has taken also gives, unless a handler
- * stands above it, and then the task ends even if that leg's work fails for ever.
+ * A task of any shape ends whole, whichever of its steps fails and whatever handlers stand above
+ * that. A leg that has taken gives once the outage is over, or undoes that if its time ran out.
  */
 final class TaskShapesTest {
+  /** Tasks start throughout this time, so a crash at its end meets each step of some task. */
+  private static final long STARTS_WITHIN_MS = 3000;
+
   private static final Plan WORK = Plan.of(WORK_LEG);
   private static final List<Form> CATCHING = List.of(IGNORE, REJECT, REFUND, REFUND_AND_RETHROW);
   private static final List<Form> UNAWAITED =
       List.of(COUNT_FAILURE, REFUND_UNAWAITED, REFUND_AND_THROW);
   private static final List<Form> PASSING = List.of(OBSERVE, OBSERVE, RETHROW, WRAP);
   private static final List<Form> LEAVES =
-      List.of(WORK_LEG, WORK_LEG, WORK_LEG, TRADE_LEG, QUERY_LEG, DECLINED, DECLINED_IN_WORK);
+      List.of(WORK_LEG, WORK_LEG, WORK_LEG, TRADE_LEG, QUERY_LEG, TIMED_WORK_LEG, TIMED_TRADE_LEG, TIMED_QUERY_LEG, DECLINED, DECLINED_IN_WORK);
 
-  private record Leg(String name, boolean caught) {}
+  private record Leg(String name, boolean timed) {}
 
   private record Trial(String key, Plan plan, List<Leg> failing) {
     Request request() {
@@ -67,100 +73,45 @@ final class TaskShapesTest {
   private final Scenario scenario = new Scenario(Wiring.DIRECT);
   private final List<Trial> trials = new ArrayList<>();
   private final Set<String> failingNow = new HashSet<>();
-  private final Set<String> failingForEver = new HashSet<>();
+  private final Set<String> cleared = new HashSet<>();
+  private final Set<String> clearedTwice = new HashSet<>();
   private long outageMs = 60_000;
 
   @Test
-  void anObserverDoesNotCatchAFailure() {
-    failEverywhere(Plan.of(OBSERVE, WORK));
-    failEverywhere(Plan.of(OBSERVE, Plan.of(ALL_BY_JDK, WORK, Plan.of(OBSERVE, WORK))));
-    failEverywhere(Plan.of(OBSERVE, Plan.of(QUERY_LEG)));
-    failEverywhere(Plan.of(Form.OBSERVE_IN_CHAIN, WORK));
-    failEverywhere(Plan.of(Form.OBSERVE_CAPTURED, WORK));
-
-    assertThat(problems(false)).isEmpty();
-  }
-
-  @Test
-  void norOneThatLastsHalfAnHour() {
-    failEverywhere(Plan.of(OBSERVE, WORK));
-    failEverywhere(Plan.of(COUNT_FAILURE, WORK));
-    failEverywhere(Plan.of(OBSERVE, Plan.of(ALL_BY_JDK, WORK, WORK)));
+  void noHandlerHearsOfAnOutageOfHalfAnHour() {
+    Stream.of(CATCHING, UNAWAITED, PASSING)
+        .flatMap(List::stream)
+        .distinct()
+        .forEach(
+            handler ->
+                failEverywhere(
+                    Plan.of(
+                        handler,
+                        Plan.of(ALL, WORK, Plan.of(ALL, Plan.of(QUERY_LEG), Plan.of(TRADE_LEG))))));
     outageMs = 30 * 60_000;
 
     assertThat(problems(false)).isEmpty();
   }
 
   @Test
-  void aRefundThatTheTaskDoesNotAwaitIsSentWithinSeconds() {
-    failEverywhere(Plan.of(REFUND_UNAWAITED, WORK));
-    failEverywhere(Plan.of(REFUND_AND_THROW, WORK));
-    failEverywhere(Plan.of(Form.REFUND_THEN_LOOK, WORK));
-    failEverywhere(Plan.of(REFUND_UNAWAITED, Plan.of(ALL_BY_JDK, WORK)));
-    failEverywhere(Plan.of(REFUND_UNAWAITED, Plan.of(Form.LETTER_LEG)));
-    failEverywhere(Plan.of(REFUND_UNAWAITED, Plan.of(Form.CALLBACK_LEG)));
-
-    beginOutage();
-    scenario.world.runForMs(20_000);
-
-    assertThat(scenario.taskMarks()).isZero();
-    assertThat(trials).allMatch(it -> notesOf(it).getLast().equals("refund p"));
-  }
-
-  /** Such a refund has the very code of a count. */
-  @Test
-  @ExpectedToFail("E1102")
-  void evenIfItGoesToAnActorThatTheTaskHasNotChanged() {
-    failEverywhere(Plan.of(COUNT_FAILURE, WORK));
-
-    beginOutage();
-    scenario.world.runForMs(20_000);
-
-    assertThat(scenario.taskMarks()).isZero();
-  }
-
-  @Test
-  void andLeavesItsNeighbourToBeTriedAgain() {
-    failEverywhere(Plan.of(ALL, Plan.of(OBSERVE, WORK), Plan.of(REFUND_UNAWAITED, WORK)));
-    failEverywhere(
-        Plan.of(ALL_BY_JDK, Plan.of(OBSERVE, WORK), Plan.of(REFUND, Plan.of(ALL_BY_JDK, WORK))));
-
-    assertThat(problems(false)).isEmpty();
-  }
-
-  @Test
-  void aTradeThatIsLostAfterAnUpdateIsSubmittedAnew() {
-    failEverywhere(Plan.of(TRADE_LEG));
-    failEverywhere(Plan.of(ALL, Plan.of(TRADE_LEG), Plan.of(REFUND, Plan.of(ALL_BY_JDK, WORK))));
-
-    assertThat(problems(true)).isEmpty();
-  }
-
-  @Test
-  void aHandlerThatRejectsEndsTheTask() {
-    failEverywhere(Plan.of(REJECT, WORK));
-    CATCHING.forEach(it -> failEverywhere(Plan.of(it, Plan.of(ALL_BY_JDK, WORK, WORK, WORK))));
-    failEverywhere(Plan.of(REJECT, Plan.of(ALL, WORK, WORK)));
-    failEverywhere(Plan.of(IN_TURN, WORK, Plan.of(DECLINED_IN_WORK)));
-
-    assertThat(problems(false)).isEmpty();
-  }
-
-  @Test
-  void aBranchIsNotCaughtByItsNeighboursHandlerNorHiddenByItsRejection() {
-    failEverywhere(Plan.of(ALL, WORK, Plan.of(REFUND, WORK)));
-    failEverywhere(Plan.of(ALL, WORK, Plan.of(REFUND, Plan.of(ALL_BY_JDK, WORK, WORK))));
+  void aBranchIsNotHiddenByItsNeighboursRejection() {
     failEverywhere(Plan.of(ALL, Plan.of(DECLINED), WORK));
+    failEverywhere(Plan.of(ALL, WORK, Plan.of(REFUND, Plan.of(DECLINED_IN_WORK))));
+    failEverywhere(Plan.of(ALL, Plan.of(REJECT, Plan.of(ALL, Plan.of(DECLINED))), WORK));
 
     assertThat(problems(false)).isEmpty();
   }
 
   @Test
-  @ExpectedToFail("E912")
-  void norByARejectionThatOnlyTheJdksFuturesHaveHeld() {
-    failEverywhere(Plan.of(ALL, Plan.of(REJECT, Plan.of(ALL_BY_JDK, Plan.of(DECLINED))), WORK));
+  void aRefundThatTheTaskDoesNotAwaitIsSentAtOnceAfterARejection() {
+    failEverywhere(Plan.of(REFUND_UNAWAITED, Plan.of(DECLINED_IN_WORK)));
+    failEverywhere(Plan.of(REFUND_AND_THROW, Plan.of(DECLINED_IN_WORK)));
 
-    assertThat(problems(false)).isEmpty();
+    beginOutage();
+    scenario.world.runForMs(STARTS_WITHIN_MS + 500);
+
+    assertThat(scenario.taskMarks()).isZero();
+    assertThat(trials).allMatch(it -> notesOf(it).equals(List.of("open", "refund p")));
   }
 
   @ParameterizedTest
@@ -191,10 +142,6 @@ final class TaskShapesTest {
     return random.nextInt(3) == 0 ? Plan.of(oneOf(UNAWAITED, random), same) : same;
   }
 
-  private static boolean catches(Form form) {
-    return CATCHING.contains(form) || form == REFUND_UNAWAITED || form == REFUND_AND_THROW;
-  }
-
   private static Plan draw(Random random, int depth) {
     return switch (depth == 0 ? 0 : random.nextInt(7)) {
       case 0 -> Plan.of(oneOf(LEAVES, random));
@@ -214,18 +161,18 @@ final class TaskShapesTest {
 
   /** Adds a trial for the failure of each leg, and one for that of all. */
   private void failEverywhere(Plan plan) {
-    List<Leg> legs = legsOf(plan, "p", false);
+    List<Leg> legs = legsOf(plan, "p");
     legs.forEach(it -> trials.add(new Trial("t" + trials.size(), plan, List.of(it))));
     trials.add(new Trial("t" + trials.size(), plan, legs));
   }
 
-  private static List<Leg> legsOf(Plan plan, String name, boolean caught) {
+  private static List<Leg> legsOf(Plan plan, String name) {
     List<Leg> legs = new ArrayList<>();
     if (plan.form().name().endsWith("_LEG")) {
-      legs.add(new Leg(name, caught));
+      legs.add(new Leg(name, plan.form().name().startsWith("TIMED")));
     }
     for (int i = 0; i < plan.parts().size(); i++) {
-      legs.addAll(legsOf(plan.parts().get(i), name + i, caught || catches(plan.form())));
+      legs.addAll(legsOf(plan.parts().get(i), name + i));
     }
     return legs;
   }
@@ -233,8 +180,11 @@ final class TaskShapesTest {
   private void beginOutage() {
     Customs customs =
         leg -> {
-          if (failingNow.contains(leg) || failingForEver.contains(leg)) {
+          if (failingNow.contains(leg)) {
             throw new IOException("connection reset");
+          }
+          if (!cleared.add(leg)) {
+            clearedTwice.add(leg);
           }
           return true;
         };
@@ -245,17 +195,23 @@ final class TaskShapesTest {
     for (Trial trial : trials) {
       scenario.call(scenario.inWest, CourierRef.Requests.note(trial.key(), "open"));
       for (Leg leg : trial.failing()) {
-        (leg.caught() ? failingForEver : failingNow).add(trial.key() + "/" + leg.name());
+        failingNow.add(trial.key() + "/" + leg.name());
       }
     }
     scenario.partition();
-    trials.forEach(it -> scenario.inWest.caller().call(it.request(), _ -> {}));
+    for (Trial trial : trials) {
+      // Most start just before the end, since a step takes only some milliseconds.
+      long beforeEndMs = STARTS_WITHIN_MS >> scenario.world.random().nextInt(10);
+      scenario.world.after(
+          STARTS_WITHIN_MS * World.MS - scenario.world.random().nextLong(beforeEndMs * World.MS),
+          () -> scenario.inWest.caller().call(trial.request(), _ -> {}));
+    }
   }
 
   /** Runs all trials through an outage, in which every query fails too. */
   private List<String> problems(boolean withCrash) {
     beginOutage();
-    scenario.world.runForMs(3000);
+    scenario.world.runForMs(STARTS_WITHIN_MS);
     if (withCrash) {
       scenario.west.nodes().forEach(SimNode::crash);
       scenario.west.nodes().forEach(SimNode::start);
@@ -267,6 +223,9 @@ final class TaskShapesTest {
       scenario.world.runForMs(15_000);
     }
     List<String> problems = new ArrayList<>();
+    if (!withCrash) {
+      clearedTwice.forEach(it -> problems.add("the work of " + it + " was done again"));
+    }
     for (Trial trial : trials) {
       problemsOf(trial).forEach(it -> problems.add(it + " in " + trial + "\n"));
     }
@@ -284,14 +243,20 @@ final class TaskShapesTest {
     if (Set.copyOf(notes).size() < notes.size()) {
       problems.add("an update came twice: " + notes);
     }
-    for (Leg leg : legsOf(trial.plan(), "p", false)) {
-      if (!leg.caught()
-          && notes.contains("take " + leg.name()) != notes.contains("give " + leg.name())) {
-        problems.add(leg.name() + " is half done");
+    for (Leg leg : legsOf(trial.plan(), "p")) {
+      long ends =
+          Stream.of("give ", "undo ").filter(it -> notes.contains(it + leg.name())).count();
+      if (ends != (notes.contains("take " + leg.name()) ? 1 : 0)
+          || (!leg.timed() && notes.contains("undo " + leg.name()))) {
+        problems.add(leg.name() + " is not whole: " + notes);
       }
     }
+    boolean mayBeDeclined = trial.plan().toString().contains("DECLINED");
+    if (!mayBeDeclined && notes.toString().contains("refund")) {
+      problems.add("a handler was told of the outage: " + notes);
+    }
     Answer last = scenario.call(scenario.inWest, trial.request()).getFirst();
-    if (!(last instanceof Answer.Confirmed || last instanceof Answer.Rejected)) {
+    if (!(last instanceof Answer.Confirmed || (mayBeDeclined && last instanceof Answer.Rejected))) {
       problems.add("the end is " + last);
     }
     return problems;

@@ -304,19 +304,6 @@ final class UnattendedTaskTest {
   }
 
   @Test
-  void aTaskThatFailsBeforeItsFirstUpdateIsLeftToItsCaller() {
-    bankIsDown = true;
-
-    assertThat(scenario.settled(scenario.inWest, TellerRef.Requests.ask("crown")))
-        .isInstanceOf(Answer.InDoubt.class);
-    int byCallersRetries = asked;
-    scenario.world.runForMs(60_000);
-
-    assertThat(asked).isEqualTo(byCallersRetries);
-    assertThat(scenario.taskMarks()).isZero();
-  }
-
-  @Test
   void oneThatOnlyReadsIsNeverMarked() {
     scenario.partition();
     scenario.inWest.caller().call(TellerRef.Requests.peek("crown", "far"), _ -> {});

@@ -24,17 +24,6 @@ public interface Bank {
     }
   }
 
-  IOException CLOSED = new IOException("closed");
-  Rejected FROZEN = new Rejected("frozen");
-
   String ask() throws Exception;
 
-  /** All that a task could tell of a failure. */
-  static String describe(Throwable failure) {
-    boolean constant =
-        Stream.of(failure, failure.getCause())
-            .anyMatch(it -> CLOSED.equals(it) || FROZEN.equals(it));
-    String type = failure instanceof WorkFailed it ? ", for " + it.type() : "";
-    return failure + ", caused by " + failure.getCause() + type + (constant ? ", a constant" : "");
-  }
 }

@@ -9,9 +9,11 @@ import dev.tern.api.Query;
 import dev.tern.api.Rejected;
 import dev.tern.api.Task;
 import dev.tern.api.TaskContext;
+import dev.tern.api.TimedOut;
 import dev.tern.api.Update;
 import dev.tern.api.UpdateContext;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -30,20 +32,15 @@ public class Courier {
     WORK_LEG,
     QUERY_LEG,
     TRADE_LEG,
+    /** One of the three, which has 5 s, and gives back what it took once they are over. */
+    TIMED_WORK_LEG,
+    TIMED_QUERY_LEG,
+    TIMED_TRADE_LEG,
     DECLINED,
     DECLINED_IN_WORK,
     OBSERVE,
-    OBSERVE_IN_CHAIN,
     COUNT_FAILURE,
     REFUND_UNAWAITED,
-    /** Counts in any case, with a value from a future that it has captured. */
-    OBSERVE_CAPTURED,
-    /** Refunds, and only then looks at the failure. */
-    REFUND_THEN_LOOK,
-    /** Has another actor take by a letter, and then does work. */
-    LETTER_LEG,
-    /** Takes from a {@code whenComplete}, and then does work. */
-    CALLBACK_LEG,
     REFUND_AND_THROW,
     RETHROW,
     WRAP,
@@ -53,9 +50,7 @@ public class Courier {
     REFUND_AND_RETHROW,
     IN_TURN,
     COMBINE,
-    ALL,
-    /** What is chained to this is chained to a future of the JDK's making. */
-    ALL_BY_JDK
+    ALL
   }
 
   /** A task's code, as a tree. A part's name is its parent's and its index. */
@@ -100,6 +95,15 @@ public class Courier {
     return run(context, plan, "p");
   }
 
+  private static CompletableFuture<Void> timed(TaskContext context, Form leg, String name) {
+    return run(context.within(Duration.ofSeconds(5)), Plan.of(leg), name)
+        .exceptionallyCompose(
+            failure ->
+                failure.getCause() instanceof TimedOut
+                    ? CourierRef.of(context, context.key()).note("undo " + name)
+                    : failedFuture(failure));
+  }
+
   private static CompletableFuture<Void> run(TaskContext context, Plan plan, String name) {
     CourierRef self = CourierRef.of(context, context.key());
     List<CompletableFuture<Void>> parts = new ArrayList<>();
@@ -124,21 +128,9 @@ public class Courier {
                       context.together(
                           CourierRef.to(context.key()).note("give " + name),
                           CourierRef.to("far").agree()));
-      case LETTER_LEG ->
-          CourierRef.of(context, context.mintKey())
-              .post(context.key(), "take " + name)
-              .thenCompose(_ -> context.blocking(() -> customs.clear(leg)))
-              .thenRun(() -> {});
-      case CALLBACK_LEG ->
-          self.notes()
-              .whenComplete(
-                  (_, failure) -> {
-                    if (failure == null) {
-                      var _ = self.note("take " + name);
-                    }
-                  })
-              .thenCompose(_ -> context.blocking(() -> customs.clear(leg)))
-              .thenRun(() -> {});
+      case TIMED_WORK_LEG -> timed(context, Form.WORK_LEG, name);
+      case TIMED_QUERY_LEG -> timed(context, Form.QUERY_LEG, name);
+      case TIMED_TRADE_LEG -> timed(context, Form.TRADE_LEG, name);
       case DECLINED -> self.decline();
       case DECLINED_IN_WORK ->
           context.blocking(CompletableFuture.<Void>failedFuture(new Rejected("declined"))::join);
@@ -148,31 +140,6 @@ public class Courier {
               .whenComplete(
                   (_, _) -> {
                     var _ = self.note("count " + name);
-                  });
-      case OBSERVE_IN_CHAIN ->
-          parts
-              .getFirst()
-              .whenComplete(
-                  (_, _) -> {
-                    var _ =
-                        CompletableFuture.completedFuture("count " + name).thenCompose(self::note);
-                  });
-      case OBSERVE_CAPTURED -> {
-        CompletableFuture<Void> part = parts.getFirst();
-        yield part.whenComplete(
-            (_, _) -> {
-              var _ = self.note("count " + name + part.isDone());
-            });
-      }
-      case REFUND_THEN_LOOK ->
-          parts
-              .getFirst()
-              .whenComplete(
-                  (_, failure) -> {
-                    var _ = self.note("refund " + name);
-                    if (failure != null) {
-                      throw new IllegalStateException(name);
-                    }
                   });
       case COUNT_FAILURE, REFUND_UNAWAITED ->
           parts
@@ -202,12 +169,7 @@ public class Courier {
                   failure -> {
                     throw new CompletionException(new IllegalStateException(failure));
                   });
-      case ALL_BY_JDK -> allOf(parts.toArray(CompletableFuture<?>[]::new));
-      case ALL -> {
-        CompletableFuture<Void> earlierCall = context.newFuture();
-        earlierCall.complete(null);
-        yield earlierCall.thenCompose(_ -> allOf(parts.toArray(CompletableFuture<?>[]::new)));
-      }
+      case ALL -> allOf(parts.toArray(CompletableFuture<?>[]::new));
       case IGNORE -> parts.getFirst().handle((_, _) -> null);
       case REJECT ->
           parts

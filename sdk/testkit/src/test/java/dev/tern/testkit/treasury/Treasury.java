@@ -152,7 +152,7 @@ public class Treasury {
             (reply, failure) ->
                 failure == null
                     ? "ends in " + Integer.toHexString(reply.charAt(reply.length() - 1))
-                    : Bank.describe(failure))
+                    : failure.toString())
         .thenCompose(heard -> move(context, context.key(), to, 1).thenApply(_ -> heard));
   }
 

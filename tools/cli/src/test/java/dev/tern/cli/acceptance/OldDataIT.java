@@ -23,6 +23,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.stream.IntStream;
+import javax.tools.ToolProvider;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -38,6 +39,8 @@ final class OldDataIT {
   private static final int PLAYERS = 40;
   private static final int DELETED = 4;
   private static final int ACCEPTED_LOSS_PORT = 9600;
+  private static final int TASKS_PORT = 9900;
+  private static final Path DATA = Path.of(System.getProperty("tern.home"), "tests", "old-data");
   private static final String SIZE = " --heap-mib 320 --loops 1";
 
   /** What a wick and a lantern had cost by the time of the backup. */
@@ -121,6 +124,55 @@ final class OldDataIT {
     assertWhole(cluster.client("virginia"), SPENT);
   }
 
+  /** {@code tests/old-data/tasks} has the code of these tasks, and says how they were left. */
+  @Test
+  void unfinishedTasksEndAsTheyWouldHaveThoughTheirLogsHoldFailures() throws Exception {
+    Map<String, String> notes =
+        Map.ofEntries(
+            Map.entry("waits", "take, give"),
+            Map.entry("trades", "take, give"),
+            Map.entry("charged", "take, first, end"),
+            Map.entry("record", "take, c, end"),
+            Map.entry("caught", "take, IOException, end"),
+            Map.entry("standIn", "take, old.Buyer$Unreachable, end"),
+            Map.entry("constant", "take, the constant, end"),
+            Map.entry("declined", "take, code 51, end"),
+            Map.entry("unasked", "take, Refused, end"),
+            Map.entry("lost", "take, Lost, end"),
+            Map.entry("rethrows", "take, refund, end"),
+            Map.entry("putsOff", "take, the constant, end, give"));
+    putBackDisks("tasks-7", "--regions 2 --nodes 1 --app " + buyerAfterTheOutage(), TASKS_PORT);
+    cluster.run("up");
+    HttpEntrance http = cluster.http("virginia").getFirst();
+
+    notes.forEach(
+        (key, expected) ->
+            until(
+                key + " to note " + expected,
+                () -> http.call("Buyer/%s/notes".formatted(key)),
+                it -> it.served() && it.result().asText().equals(expected)));
+    for (String key : notes.keySet()) {
+      Reply.Status end = key.equals("rethrows") ? Reply.Status.REJECTED : Reply.Status.CONFIRMED;
+      until(
+          "the end of " + key,
+          () -> http.callWithKey("once", "Buyer/%s/buy".formatted(key)),
+          it -> it.is(end));
+    }
+  }
+
+  private Path buyerAfterTheOutage() throws IOException {
+    String source = Files.readString(DATA.resolve("tasks/Buyer.java"));
+    Path file =
+        Files.writeString(
+            old.resolve("Buyer.java"), source.replace("OUTAGE = true", "OUTAGE = false"));
+    Path classes = old.resolve("classes");
+    assertThat(
+            ToolProvider.getSystemJavaCompiler()
+                .run(null, null, null, "-proc:full", "-d", classes.toString(), file.toString()))
+        .isZero();
+    return classes;
+  }
+
   private String restoreIntoANewCluster() {
     return "up --regions 2 --nodes 1%s --base-port %d --restore %s"
         .formatted(SIZE, ClusterSpec.freeBasePort(), old.resolve("backup"));
@@ -165,8 +217,12 @@ final class OldDataIT {
 
   /** Makes a cluster of the same shape, and gives its stopped nodes the old disks. */
   private void putBackDisks(String name, int regions, int basePort) throws Exception {
+    putBackDisks(name, "--regions %d --nodes 3".formatted(regions), basePort);
+  }
+
+  private void putBackDisks(String name, String shape, int basePort) throws Exception {
     unpack(name);
-    cluster.run("up --regions %d --nodes 3%s --base-port %d".formatted(regions, SIZE, basePort));
+    cluster.run("up %s%s --base-port %d".formatted(shape, SIZE, basePort));
     cluster.run("down");
     for (LocalNode node : cluster.local().nodes()) {
       FileTrees.delete(node.dataDir());
@@ -176,7 +232,7 @@ final class OldDataIT {
 
   /** Leaves out the note by which a replica would find that it is a copy, and count as empty. */
   private void unpack(String name) throws Exception {
-    Path archive = Path.of(System.getProperty("tern.home"), "tests", "old-data", name + ".tar.gz");
+    Path archive = DATA.resolve(name + ".tar.gz");
     Process tar =
         new ProcessBuilder(
                 "tar", "--exclude=anchored", "-xzf", archive.toString(), "-C", old.toString())

@@ -1,0 +1,63 @@
+package dev.tern.core.task;
+
+import dev.tern.api.TaskContext;
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Request;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/** A task's context, with the time that each call made through it has to succeed in. */
+record LimitedContext(TaskCalls code, long limitMs) implements TaskContext {
+  @Override
+  public TaskContext within(Duration limit) {
+    if (!limit.isPositive()) {
+      throw new IllegalArgumentException("within needs a time above 0, and was given " + limit);
+    }
+    return new LimitedContext(code, Math.clamp(TimeUnit.MILLISECONDS.convert(limit), 1, limitMs));
+  }
+
+  @Override
+  public void call(Request request, Consumer<Answer> listener) {
+    code.call(request, limitMs, listener);
+  }
+
+  @Override
+  public void inquire(String receipt, Consumer<Answer> listener) {
+    code.inquire(receipt, limitMs, listener);
+  }
+
+  @Override
+  public <T> CompletableFuture<T> blocking(Callable<T> work) {
+    return code.blocking(work, limitMs);
+  }
+
+  @Override
+  public String key() {
+    return code.key();
+  }
+
+  @Override
+  public Instant now() {
+    return code.now();
+  }
+
+  @Override
+  public RandomGenerator random() {
+    return code.random();
+  }
+
+  @Override
+  public String mintKey() {
+    return code.mintKey();
+  }
+
+  @Override
+  public <S> S service(Class<S> type) {
+    return code.service(type);
+  }
+}

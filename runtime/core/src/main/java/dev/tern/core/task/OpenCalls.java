@@ -1,0 +1,83 @@
+package dev.tern.core.task;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.core.task.TaskCall.Kind;
+import dev.tern.core.task.TaskCall.State;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The calls of one run that have not had their last answer, and what the others came to. */
+final class OpenCalls {
+  private final Map<Integer, TaskCall> byNumber = new LinkedHashMap<>();
+
+  /** Whether a call that has had its last answer may have changed something. */
+  private boolean hasActed;
+
+  void add(TaskCall call) {
+    byNumber.put(call.number, call);
+  }
+
+  @Nullable TaskCall get(int number) {
+    return byNumber.get(number);
+  }
+
+  Collection<TaskCall> all() {
+    return byNumber.values();
+  }
+
+  boolean any(Predicate<TaskCall> test) {
+    return all().stream().anyMatch(test);
+  }
+
+  /** Takes an answer that the log has or will have. */
+  void heard(TaskCall call, Answer answer) {
+    call.tentative = call.updates() && answer instanceof Answer.Tentative;
+    call.heardTentative |= call.tentative;
+    if (!call.tentative) {
+      byNumber.remove(call.number);
+      hasActed |= call.mayHaveActedBy(answer);
+    }
+  }
+
+  /** Forgets the reads, and all that has not left and now never will. */
+  void keepOnlyLogged() {
+    all().removeIf(it -> !it.logged);
+  }
+
+  /** Whether the task could be left half done, if it ended here. */
+  boolean mayHaveActed() {
+    return hasActed || any(it -> it.logged && !it.isLost());
+  }
+
+  /** Whether nothing has changed or will, and a new task could submit these updates anew. */
+  boolean areWhollyLost() {
+    return !hasActed && !any(it -> !it.isLost() || it.hasOwnKey);
+  }
+
+  boolean hasWorkUnderWay() {
+    return any(it -> it.kind == Kind.BLOCKING && it.underWay());
+  }
+
+  /** Whether only another run can bring an answer. */
+  boolean areAllHeldUp() {
+    return !byNumber.isEmpty() && !any(it -> it.underWay() || it.state == State.PAUSED);
+  }
+
+  /** What the callers of such a run are told. */
+  Answer whyHeldUp() {
+    Answer why = UnfinishedTaskAnswers.STRANDED;
+    for (TaskCall call : all()) {
+      if (call.state == State.STALLED) {
+        return call.whyHeldUp();
+      }
+      if (call.state == State.FAILED
+          && (why.equals(UnfinishedTaskAnswers.STRANDED) || UnfinishedTaskAnswers.willPass(why))) {
+        why = call.whyHeldUp();
+      }
+    }
+    return why;
+  }
+}

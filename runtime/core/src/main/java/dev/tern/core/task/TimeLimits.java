@@ -1,0 +1,102 @@
+package dev.tern.core.task;
+
+import dev.tern.core.shard.Shard;
+import dev.tern.core.task.TaskCall.State;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Times those calls of one run that the code made {@linkplain dev.tern.api.TaskContext#within
+ * within} a limit. Their failures do not end the run: each is tried again, ever less often, until
+ * its time is up. The time counts from the step that holds the call, so no crash starts it afresh.
+ */
+final class TimeLimits {
+  private static final long FIRST_PAUSE_MS = 100;
+  private static final long LONGEST_PAUSE_MS = 30_000;
+
+  /** A timer cannot be cancelled, and must not keep an ended run in memory for long. */
+  private static final long LONGEST_TIMER_MS = 1000;
+
+  /** The run whose calls these are. */
+  interface Run {
+    /** Whether the code still waits to hear of this call. */
+    boolean awaits(TaskCall call);
+
+    void retry(TaskCall call);
+
+    void timedOut(TaskCall call);
+  }
+
+  private final Shard shard;
+  private final PacedAnswers turns;
+  private final Run run;
+
+  /** Those that a replay has met since its last step. */
+  private final List<TaskCall> undated = new ArrayList<>(0);
+
+  TimeLimits(Shard shard, PacedAnswers turns, Run run) {
+    this.shard = shard;
+    this.turns = turns;
+    this.run = run;
+  }
+
+  void asked(TaskCall call, boolean inReplay) {
+    call.askedMs = nowMs();
+    if (inReplay) {
+      undated.add(call);
+    } else {
+      watch(call);
+    }
+  }
+
+  /** A step's age is known to a second, and no call may time out early. */
+  void replayed(TaskStep step) {
+    long ageMs = Math.max(0, shard.clockS() - step.sent().sinceS() - 1) * 1000;
+    undated.forEach(it -> it.askedMs = nowMs() - ageMs);
+    undated.clear();
+  }
+
+  boolean isOverdue(TaskCall call) {
+    return call.isTimed() && leftMs(call) <= 0;
+  }
+
+  /** Has a call time out when that is due. An update that may yet be applied never does. */
+  void watch(TaskCall call) {
+    if (!call.updates()) {
+      when(call, call.askedMs, call.limitMs, () -> run.timedOut(call));
+    }
+  }
+
+  /** Takes a read or work that has failed, or an update that was lost. */
+  void failed(TaskCall call) {
+    call.state = State.PAUSED;
+    long longestMs = Math.min(FIRST_PAUSE_MS << Math.min(call.failures++, 16), LONGEST_PAUSE_MS);
+    long pauseMs = shard.host().loop().random().nextLong(longestMs / 2, longestMs);
+    if (pauseMs < leftMs(call) && !call.hasOwnKey) {
+      when(call, nowMs(), pauseMs, () -> run.retry(call));
+    } else if (call.updates()) {
+      when(call, call.askedMs, call.limitMs, () -> run.timedOut(call));
+    }
+  }
+
+  private void when(TaskCall call, long fromMs, long afterMs, Runnable action) {
+    Runnable look =
+        () -> {
+          if (run.awaits(call) && nowMs() - fromMs >= afterMs) {
+            action.run();
+          } else if (run.awaits(call)) {
+            when(call, fromMs, afterMs, action);
+          }
+        };
+    shard.schedule(
+        Math.clamp(afterMs - (nowMs() - fromMs), 0, LONGEST_TIMER_MS), () -> turns.give(look));
+  }
+
+  private long leftMs(TaskCall call) {
+    return call.limitMs - (nowMs() - call.askedMs);
+  }
+
+  private long nowMs() {
+    return shard.host().loop().millis();
+  }
+}
