@@ -1,9 +1,38 @@
-# Whether a task has caught a failure
+# What a task is told of failures
 
-**The problem.** A query or blocking work may fail, and an update may be lost, and the next try may fare better. If the task's code catches that, its choice must be logged. If not, logging it ends the task half done.
-Tern guessed from what followed: an update meant caught, and a rejection meant not. Both guesses were wrong in plain use ([E908](bugs/E908-an-observer-was-taken-for-a-handler.md), [E904](bugs/E904-a-task-that-caught-a-failure-never-ended.md)).
+**The problem.** A query or blocking work may fail, and an update may be lost, and the next try may fare better. Up to `c06151e8` the task's code was told, and Tern guessed whether it had caught that.
+One outage of 12 s, with no crash, left five of six ordinary tasks half done and unlisted. A purchase was forgotten if the app store was down for 5 s, and a card whose charge was a record was charged eight times.
 
 ## The design
+
+It is the contract of Temporal and Restate. A failure that may pass never reaches the code, so there is nothing to guess.
+
+| question | chosen | the other way |
+| --- | --- | --- |
+| Who retries? | The run ends once nothing else is under way, and the shard's next run makes the call again. That path had its backoff, its list and its bounds already. | Retries within the run keep the run and its actor in memory throughout an outage. Only calls with a limit do so, since a fallback after 300 ms cannot wait for another run. |
+| May a task that only reads have its old fallback? | No. It asks for one with `within`. | A prototype told such a task, and threw the run away if it then made an update. That is a second contract, and a handler that sometimes runs. |
+| When does a limit begin? | At the step that holds the call, by that step's age. A query gets a step when its run ends. | A deadline in the log needs a new field. To count from each run's start, a limit of over three minutes would never be reached. |
+| How is a timeout logged? | As a refusal with a fixed reason, which no host gives. | A flag in `Answer.Rejected` would go on every wire for what never leaves a log. |
+| What if the code throws? | The run waits for what has left, logs only how that ended, and is tried again. If nothing can have changed, the task is rejected. | An ordinary step says which calls followed from its answers. A mended build makes more, and would be stuck. To log nothing does the work again at each retry. To list every such task lets a player fill the list with a key that is too long. |
+| When is work's result logged? | At once. | With the next update, as before: work that a failed query followed was done again at each retry. |
+| How is a record logged? | `WorkResults` names its class and components, by reflection. Even the first run is told the copy. | Generated codecs cannot be had: the type shows only in a method's body, which has its types after the processor has run. Java's serialization needs `Serializable`. |
+| A subclass of `Rejected`? | It keeps its class, as before. | A plain one is simpler, but an `instanceof` would silently stop matching, and its refund be skipped. |
+
+## Old logs
+
+Logs of disk format 7 may hold such failures, and a replay tells them. If the code then fails, `LoggedFailures` has the next run leave one out. If the logged calls are still made, that failure is retracted and its call is made again.
+If all are needed, the task is rejected, as it would have been. `OldDataIT` finishes twelve such tasks on disks that `c06151e8` wrote.
+
+## What is left
+
+`allOf` shows one branch's failure, so a rejection hides a bug in its neighbour. And if a branch throws while another goes on, the other's steps fix the calls, so a mended build can only add the missing one later in the task.
+
+## The guesses that this replaced
+
+If the task's code catches a failure, its choice must be logged. If not, logging it ends the task half done.
+Tern guessed from what followed: an update meant caught, and a rejection meant not. Both guesses were wrong in plain use ([E908](bugs/E908-an-observer-was-taken-for-a-handler.md), [E904](bugs/E904-a-task-that-caught-a-failure-never-ended.md)).
+
+### How they worked
 
 Such failures are told once nothing else is under way. `ToldFailures` then reads what the code did.
 
@@ -17,7 +46,7 @@ Such failures are told once nothing else is under way. `ToldFailures` then reads
 
 `TaskFutures` sees handlers, through a subclass of `CompletableFuture`. What one run has found out is in the `FailureFindings` of the task's mark, in memory only.
 
-## Counts and refunds
+### Counts and refunds
 
 `whenComplete((_, _) -> stats.count())` must not end a task, and `whenComplete((_, e) -> { if (e != null) self.refund(); })` must. Both make an update and let the failure go on, so no length of waiting suits both.
 `CallOrigin` reads from the stack which callback makes a call, and from its class whether it reads its parameters. `TaskDeeds` knows what the task has changed.
@@ -30,7 +59,7 @@ Such failures are told once nothing else is under way. `ToldFailures` then reads
 
 To take a refund for a count leaves a task listed as stuck. To take a count for a refund ends it half done, so even a refund waits out a blip.
 
-## Options
+### Options
 
 | option | why not |
 | --- | --- |
@@ -45,7 +74,7 @@ To take a refund for a count leaves a task listed as stuck. To take a count for 
 | Run the callback once more as if for a success, and compare its calls | It would run the code for a success that never was, and `result == null` would look like one. |
 | Hold back what `whenComplete` asks until the task ends | It reorders a task's updates, and old logs would not replay. |
 
-## What it costs
+### What it costs
 
 A task with one failure, or several that are each caught, goes on in the same run; several used to take three runs. Several under one handler take one run more, about a second.
-A refund that the task does not await comes after 5 s or more, while the work is tried again. Each update of a task walks a few frames of the stack. A part of [E912](bugs/E912-a-handler-that-tern-cannot-see.md) is left.
+A refund that the task does not await comes after 5 s or more, while the work is tried again. Each update of a task walks a few frames of the stack.

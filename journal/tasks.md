@@ -38,7 +38,7 @@ Only a task of a multi-instance actor with no idempotency key still runs there, 
 The code is never told that an update was refused or is in doubt. Another attempt may have applied it, so that is not a fact to act on. A failed
 query is told, but only when nothing else is under way. Otherwise another branch's step would log the failure, and no retry could fare better.
 The seeds showed that this was not enough. One branch did not catch its failure, another caught its own and made an update, and the step
-held both, so the task was rejected half-way. [task-failures.md](task-failures.md) says how Tern now sees whether a failure was caught.
+held both, so the task was rejected half-way. [task-failures.md](task-failures.md) says why the code is no longer told of it.
 
 Steps are separate records, each written once. One record that grows would be read back before each write, and a late page of an
 old handover could overwrite it with a shorter one. They last until the outcome replaces them, and [amendments](bugs/E6-a-long-cut-pays-twice.md) between them say which updates are still safe to repeat.
@@ -95,6 +95,5 @@ The shard now [finishes a task by itself](unfinished-tasks.md), and logs every f
 
 - An update of a multi-instance actor has an id in one region. If the task's actor moves while such an update is unanswered, the retry
   [repeats it through that region](bugs/O2-a-leave-strands-tasks.md), and so needs it within reach. A move waits up to half a second for such a task to end.
-- A result of blocking work that is not a number, text or bytes has no encoding. The work is done again, and the fingerprint judges what follows.
 - An update with a key of its own has its key [held at the receiver](bugs/E30-an-unheard-update-strands-its-task.md) until the task has heard, for every caller, and for up to a week.
 - The outcome stays for 20 minutes, even when a Java client has taken the answer.

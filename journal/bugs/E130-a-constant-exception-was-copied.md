@@ -1,5 +1,7 @@
 # E130. A task did not know a constant exception of its blocking work
 
+**Fixed.** A failure that may pass [no longer reaches a task's code](../task-failures.md), and what is told below of the fix is gone.
+
 **Showed** With no fault, blocking work threw a constant, and the task looked for it with `==` in order to refund. It was confirmed as paid, with a debit and no refund.
 
 **Found by** a tester, on real processes.
@@ -12,11 +14,9 @@ A `Rejected` now has a stack trace if it is made in blocking work, so that a new
 
 Work that makes an exception and keeps it in a field cannot be told from work that only throws it. A retry that skips the work lacks all that it left in memory, and the guide says so.
 
-**Test** The cases of `BlockingReplayTest` with a constant fail without the fix. Its other cases now make their exceptions within the work.
+**Test** `BlockingReplayTest#noRunIsToldAnyOtherException`. `OldDataIT` has an old log with a constant.
 
 **Cost** The work is also done again if the exception or a cause has no stack trace, or was made on another thread, as an asynchronous client's is.
 If that leads to other calls, the task stays in doubt and says why.
 
 **Attacked on real processes** Work failed in eleven ways. Every first run knew its constant, and after a cut a retry did such work again. But a reset connection of `java.net.http.HttpClient` has a cause from another thread, so once the service had recovered, each retry called it again and stayed in doubt, where before this fix the task finished. And a constant that is thrown with `fillInStackTrace()` was still copied, so its retry went the other way and was confirmed. Those are [E151](E151-a-failed-http-call-stranded-its-task.md) and [E161](E161-a-refilled-constant-was-copied.md).
-
-**Test of what is left** A task is told only what the log can hold of an exception, as in [E151](E151-a-failed-http-call-stranded-its-task.md). Its case `BlockingReplayTest#orOneThatHoldsMoreThanPlainValues` is expected to fail.

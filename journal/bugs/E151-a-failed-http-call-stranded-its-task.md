@@ -1,8 +1,6 @@
 # E151. A task that caught a failure of an HTTP client stayed half done
 
-**Partly fixed.** An exception with more than plain values still reaches the task as `WorkFailed`, so `instanceof` misses it. `BlockingReplayTest#orOneThatHoldsMoreThanPlainValues` is expected to fail.
-Every run must be told the same, and no log can hold a socket or a response. A copy without those fields would fail in the handler that reads them.
-To copy more kinds of field would in turn make a handler that tests `WorkFailed.type()`, as the manual advises, skip its refund.
+**Fixed.** A failure that may pass [no longer reaches a task's code](../task-failures.md), and what is told below of the fix is gone. Only a subclass of `Rejected` that holds more than plain values changes its form, and does so in every run.
 
 **Showed** A task made a debit, caught a refused connection of `java.net.http`, and began a refund that a cut delayed. Once the bank was back, each retry called it again, succeeded, and was in doubt. The refund never came.
 
@@ -16,7 +14,7 @@ To copy more kinds of field would in turn make a handler that tests `WorkFailed.
 
 **A failed attempt** Woven tests of a type were made to answer for the original. That [kept other handlers from their refunds](E3102-a-woven-test-of-a-type-threw.md), and was undone.
 
-**Test** `BlockingReplayTest#andOneWhoseCauseAThreadOfALibraryMade` failed before the second fix. `#aRetryIsToldWhatACalmRunIsThoughTheWorkWouldNowSucceed` covers constants, and exceptions that no log can hold.
+**Test** `BlockingReplayTest#noRunIsToldAnyOtherException` and `#everyRunIsToldOnlyTheReasonOfOneThatHoldsMoreThanPlainValues`.
 
 **Cost** An exception that holds more than plain values reaches the task as `WorkFailed`. One that is kept in an instance field, or has no stack trace, reaches it as a copy.
 

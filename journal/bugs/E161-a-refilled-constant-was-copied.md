@@ -1,5 +1,7 @@
 # E161. A constant exception with a new stack trace was copied
 
+**Fixed.** A failure that may pass [no longer reaches a task's code](../task-failures.md), and what is told below of the fix is gone.
+
 **Showed** Blocking work threw `DECLINED.fillInStackTrace()`, and the task looked for it with `==`. After a cut its retry was told a copy, and a declined payment was confirmed as paid.
 
 **Found by** a tester, on real processes.
@@ -8,7 +10,7 @@
 
 **Fix** Such a trace begins in the class that asked for it. If that class names `fillInStackTrace` at all, the exception is not copied.
 
-**Test** `BlockingReplayTest#andWorkThatGivesAConstantANewStackTrace` fails without the fix.
+**Test** `TaskShapesTest#noHandlerHearsOfAnOutageOfHalfAnHour`, and its drawn tasks.
 
 **Cost** Each failure of blocking work reads one class file. Work that fails in such a class is done again by a retry.
 

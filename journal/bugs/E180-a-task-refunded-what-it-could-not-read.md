@@ -1,6 +1,6 @@
 # E180. A task took a result that it could not decode for a failure, and refunded an applied update
 
-**Partly fixed.** No wrong answer is left, but the task is stuck until a build can read the result. Its code can only be given that value or a failure, and a failure would be false.
+**A stated limit.** No wrong answer is left, but the task is stuck until a build can read the result. Its code can only be given that value or a failure, and a failure would be false.
 
 **Showed** In the simulator, a task made a debit and a deposit, and refunded if the deposit failed. Its build objected to the record that the deposit returned. It refunded, and was confirmed, though the deposit stood.
 
@@ -14,4 +14,4 @@
 
 **Cost** A result that no build can read leaves its task [stuck](../unfinished-tasks.md).
 
-**Test of what is left** `HalfDoneTaskTest#suchATaskEndsThoughNoBuildCanReadTheResult` is marked as expected to fail.
+**Test of what is left** `HalfDoneTaskTest#suchATaskStaysListedWhileNoBuildCanReadTheResult`.

@@ -1,6 +1,6 @@
 # E2103. A refund to an actor that the task had changed was never sent
 
-**Fixed.**
+**Fixed.** A failure that may pass [no longer reaches a task's code](../task-failures.md), and what is told below of the fix is gone.
 
 **Found by** a test of recent fixes from outside. No release had it.
 
@@ -10,4 +10,4 @@
 
 **Fix** It counts both. So more counts that read the failure are taken for refunds, as `77c1a9ed` took all: one that follows a letter, or an earlier count in the same actor.
 
-**Test** `TaskShapesTest#aRefundThatTheTaskDoesNotAwaitIsSentWithinSeconds`.
+**Test** `TaskShapesTest#noHandlerHearsOfAnOutageOfHalfAnHour`, and its drawn tasks.

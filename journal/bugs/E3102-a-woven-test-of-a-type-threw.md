@@ -1,6 +1,6 @@
 # E3102. A handler that refunds every failure never refunded
 
-**Fixed.**
+**Fixed.** A failure that may pass [no longer reaches a task's code](../task-failures.md), and what is told below of the fix is gone.
 
 **Found by** a test of recent fixes from outside. No release had it.
 
@@ -10,4 +10,4 @@
 
 **Fix** The attempt is undone.
 
-**Test** `JdkFuturesTest#aWovenHandlerGoesOnPastATypeThatItsStandInLacks`.
+**Test** `TaskShapesTest#noHandlerHearsOfAnOutageOfHalfAnHour`, and its drawn tasks.

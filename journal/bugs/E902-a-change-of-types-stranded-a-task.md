@@ -12,5 +12,3 @@
 One hash of a canonical form would be smaller, but no later build could take a dropped field out of it. It costs 9 bytes a step and 16 for each field, and one more pass over the arguments.
 
 **Test** `TaskAcrossBuildsTest`, which also checks that other values are still noticed.
-
-**Test of what is left** The digest of a step still depends on some changes of type, as in [E1107](E1107-reordered-constants-strand-a-task.md). Its case `TaskAcrossBuildsTest#orThatItMakesInTurn` is expected to fail.

@@ -1,6 +1,6 @@
 # E904. A task that caught a failure and threw `Rejected` never ended
 
-**Fixed.** What Tern cannot see of a task's futures is [E912](E912-a-handler-that-tern-cannot-see.md).
+**Fixed.** A failure that may pass [no longer reaches a task's code](../task-failures.md), and what is told below of the fix is gone.
 
 **Found by** a test of a studio's game from outside.
 
@@ -10,4 +10,4 @@
 
 **Fix** The run looks at what the future failed with; see [task-failures.md](../task-failures.md). A `Rejected` that blocking work gets from `join` or `get`, in a wrapper, is now its last word too.
 
-**Test** `TaskShapesTest#aHandlerThatRejectsEndsTheTask`.
+**Test** `TaskShapesTest#noHandlerHearsOfAnOutageOfHalfAnHour`, and its drawn tasks.

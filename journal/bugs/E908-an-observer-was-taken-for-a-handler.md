@@ -1,7 +1,6 @@
 # E908. A failure that a task did not catch ended it half done
 
-**Partly fixed.** A count is still taken for [a refund](E1102-a-refund-was-never-sent.md) where the two have the same code: in a `handle` or an `exceptionally` that throws the failure on (E1103),
-or in a `whenComplete` that reads the failure and calls what the task may have changed: an actor, or by blocking work the world outside. No rule can tell those apart, since only the update's meaning differs.
+**Fixed.** A failure that may pass [no longer reaches a task's code](../task-failures.md), and what is told below of the fix is gone. That also ends E1103, where a count in a `handle` was taken for a refund.
 
 **Found by** a test of a studio's game from outside.
 
@@ -11,5 +10,4 @@ or in a `whenComplete` that reads the failure and calls what the task may have c
 
 **Fix** A call from a `whenComplete` that can be no refund never makes a failure final, however long that lasts. [task-failures.md](../task-failures.md) has the rule, the options and the cost.
 
-**Test** `TaskShapesTest#anObserverDoesNotCatchAFailure` and `#norOneThatLastsHalfAnHour`. `#tasksOfManyShapesEndAsTheirCodeSays` and `#soDoThoseThatLeaveUpdatesUnawaited` draw tasks, and fail each of their steps.
-`./tern bugs E1103` is expected to fail.
+**Test** `TaskShapesTest#noHandlerHearsOfAnOutageOfHalfAnHour`, and its drawn tasks.

@@ -1,6 +1,6 @@
 # E912. Beside a branch that has failed, a handler on one of the JDK's futures was misread
 
-**Partly fixed.** It is still so in the test kit and in an embedded node, which weave no code.
+**Fixed.** A failure that may pass [no longer reaches a task's code](../task-failures.md), and what is told below of the fix is gone.
 
 **Found by** `TaskShapesTest`, while [E908](E908-an-observer-was-taken-for-a-handler.md) was being fixed.
 
@@ -12,4 +12,4 @@ The other way round, a failure that such a handler had caught was tried again fo
 **Fix** A node rewrites those calls as it loads the game, so that within a task they give one of the task's own. A handler that makes an update is known by the stack, on any future.
 `CompletableFuture` has no hook for its static methods, and its dependants cannot be read without opening `java.base`.
 
-**Test** `JdkFuturesTest`, and `TaskShapesTest#andLeavesItsNeighbourToBeTriedAgain`. `#norByARejectionThatOnlyTheJdksFuturesHaveHeld` is expected to fail.
+**Test** `TaskShapesTest#aBranchIsNotHiddenByItsNeighboursRejection`.

@@ -1,6 +1,6 @@
 # E92. Blocking work that was stopped left what it shared half changed
 
-**Partly fixed.** Work that waits under a lock at its limit is interrupted, and so can leave a change half made. `BlockingRunTest#norDoesTheInterruptOfWorkThatWaits` is expected to fail.
+**A stated limit.** Work that waits under a lock at its limit is interrupted, and so can leave a change half made. `BlockingRunTest#workThatWaitsUnderALockIsInterruptedAndSoMayUndoItsChange` shows that it gets to undo that.
 Nothing tells a wait that will end from one that will not. To spare both would let one hung connection keep its lock for good, and each later run would take one of the loop's 4,096 places behind it, until no actor had any.
 
 **Showed** Work was sorting a list as its three minutes ended. In 12 tries of 15, with a shorter limit, the list lost elements. A stop at a check in the game's own comparator lost 50 of 200.

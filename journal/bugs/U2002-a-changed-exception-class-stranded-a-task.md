@@ -11,4 +11,4 @@
 **Fix** That hash is replaced by the running build's, so fields may come and go too. If the class is gone or a field has another type, the task is told a `WorkFailed`, or a `Rejected` for a subclass of that.
 Logged work that failed is never done again for lack of a class.
 
-**Test** `TaskAcrossBuildsTest#itsWorkIsNotDoneAgainIfTheClassOfItsFailureChanges`.
+**Test** `TaskAcrossBuildsTest#itsWorkIsNotDoneAgainIfTheClassOfItsRejectionChanges`.

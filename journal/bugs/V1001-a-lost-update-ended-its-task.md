@@ -12,4 +12,4 @@
 An update with a key of its own [gets no new id](V2002-an-applied-key-was-told-lost.md). To submit anew without telling the code would save a run, but tasks that catch `Lost` would no longer hear it.
 It costs one step in the log for each loss, at most about two a minute.
 
-**Test** `LostUpdateOfTaskTest#aPurchaseAfterAFeeIsMadeOnceThoughItsTradeWasLost` and `TaskShapesTest#aTradeThatIsLostAfterAnUpdateIsSubmittedAnew`.
+**Test** `LostUpdateOfTaskTest#aPurchaseAfterAFeeIsMadeOnceThoughItsTradeWasLost`, and the trades of `TaskShapesTest`.

@@ -53,6 +53,11 @@ public class Buyer {
     return String.join(", ", notes);
   }
 
+  @Query
+  public List<String> entries() {
+    return notes;
+  }
+
   @Task
   public static CompletableFuture<Void> buy(TaskContext context) {
     BuyerRef self = BuyerRef.of(context, context.key());

@@ -63,8 +63,7 @@ final class BlockingCall<T> {
             Ending last = lastWord();
             loop.execute(() -> end.accept(last));
           } catch (Throwable e) {
-            loop.execute(
-                () -> end.accept(failure(e, "in blocking work, " + reporter.apply(e))));
+            loop.execute(() -> end.accept(failure(e, "in blocking work, " + reporter.apply(e))));
           }
         };
     if (!loop.offload(errand)) {

@@ -64,10 +64,12 @@ final class ExceptionBytes {
 
   /** The rejection itself if this loader can read it back, and otherwise only its reason. */
   static byte[] write(Rejected thrown, ClassLoader loader) {
-    if (serialize(thrown) instanceof byte[] bytes && read(bytes, loader, new ArrayList<>()) != null) {
+    if (serialize(thrown) instanceof byte[] bytes
+        && read(bytes, loader, new ArrayList<>()) != null) {
       return bytes;
     }
-    return Objects.requireNonNull(serialize(new Rejected(ActorFailures.rejection(thrown).reason())));
+    return Objects.requireNonNull(
+        serialize(new Rejected(ActorFailures.rejection(thrown).reason())));
   }
 
   private static @Nullable Throwable constantIn(Field field) throws IllegalAccessException {

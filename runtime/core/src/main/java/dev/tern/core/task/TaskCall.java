@@ -40,7 +40,9 @@ final class TaskCall {
     STALLED,
     /** An update that an earlier run may have made, and that this run cannot safely repeat. */
     STRANDED,
-    /** A read or blocking work that failed, or an update that was lost. The next run tries again. */
+    /**
+     * A read or blocking work that failed, or an update that was lost. The next run tries again.
+     */
     FAILED,
     /** The same for a call with a time limit, which this run tries again. */
     PAUSED,

@@ -356,7 +356,8 @@ final class TaskCalls {
       Consumer<Answer> listener,
       Consumer<TaskCall> inTurn) {
     int mark = content.addTo(new CallsDigester(catalog, 0)).mark();
-    TaskCall asked = new TaskCall(numbers.numberFor(mark), content.kind(), limitMs, sender, listener);
+    TaskCall asked =
+        new TaskCall(numbers.numberFor(mark), content.kind(), limitMs, sender, listener);
     numbers.add(
         asked.number,
         mark,

@@ -78,7 +78,11 @@ final class UnfinishedTaskAnswers {
 
   /** Whether an answer shows that the task which gave it had no outcome yet. */
   static boolean saysUnfinished(Answer answer) {
-    return answer.equals(INTERRUPTED) || answer.equals(WORK_FAILED) || answer.equals(CODE_FAILED) || answer.equals(TURNED_AWAY) || answer.equals(QUARANTINED);
+    return answer.equals(INTERRUPTED)
+        || answer.equals(WORK_FAILED)
+        || answer.equals(CODE_FAILED)
+        || answer.equals(TURNED_AWAY)
+        || answer.equals(QUARANTINED);
   }
 
   /** Whether a run that ended so was only kept waiting, by something that passes by itself. */

@@ -135,63 +135,63 @@ final class GuardedTask {
       this.context = context;
     }
 
-  @Override
-  public void call(Request request, Consumer<Answer> listener) {
-    checkUse();
-    context.call(request, answer -> step(listener, answer));
-  }
+    @Override
+    public void call(Request request, Consumer<Answer> listener) {
+      checkUse();
+      context.call(request, answer -> step(listener, answer));
+    }
 
-  @Override
-  public void inquire(String receipt, Consumer<Answer> listener) {
-    checkUse();
-    context.inquire(receipt, answer -> step(listener, answer));
-  }
+    @Override
+    public void inquire(String receipt, Consumer<Answer> listener) {
+      checkUse();
+      context.inquire(receipt, answer -> step(listener, answer));
+    }
 
-  @Override
-  public <T> CompletableFuture<T> blocking(Callable<T> work) {
-    checkUse();
-    CompletableFuture<T> told = newFuture();
-    BiConsumer<T, Throwable> tell = (value, e) -> step(it -> settle(it, value, e), told);
-    RunningMethod task =
-        code.type() instanceof ActorType<?> type
-            ? new RunningMethod(ActorId.of(type.id(), key()), methodId)
-            : null;
-    Callable<T> guarded =
-        () -> BlockingRun.call(work, task, loader, BLOCKING_LIMIT_MS, BLOCKING_GRACE_MS);
-    var _ = context.blocking(guarded).whenComplete(tell);
-    return told;
-  }
+    @Override
+    public <T> CompletableFuture<T> blocking(Callable<T> work) {
+      checkUse();
+      CompletableFuture<T> told = newFuture();
+      BiConsumer<T, Throwable> tell = (value, e) -> step(it -> settle(it, value, e), told);
+      RunningMethod task =
+          code.type() instanceof ActorType<?> type
+              ? new RunningMethod(ActorId.of(type.id(), key()), methodId)
+              : null;
+      Callable<T> guarded =
+          () -> BlockingRun.call(work, task, loader, BLOCKING_LIMIT_MS, BLOCKING_GRACE_MS);
+      var _ = context.blocking(guarded).whenComplete(tell);
+      return told;
+    }
 
-  @Override
-  public TaskContext within(Duration limit) {
-    return new Guarded(context.within(limit));
-  }
+    @Override
+    public TaskContext within(Duration limit) {
+      return new Guarded(context.within(limit));
+    }
 
-  @Override
-  public String key() {
-    return context.key();
-  }
+    @Override
+    public String key() {
+      return context.key();
+    }
 
-  @Override
-  public Instant now() {
-    return context.now();
-  }
+    @Override
+    public Instant now() {
+      return context.now();
+    }
 
-  @Override
-  public RandomGenerator random() {
-    checkThread();
-    return context.random();
-  }
+    @Override
+    public RandomGenerator random() {
+      checkThread();
+      return context.random();
+    }
 
-  @Override
-  public String mintKey() {
-    checkThread();
-    return context.mintKey();
-  }
+    @Override
+    public String mintKey() {
+      checkThread();
+      return context.mintKey();
+    }
 
-  @Override
-  public <S> S service(Class<S> type) {
-    return context.service(type);
+    @Override
+    public <S> S service(Class<S> type) {
+      return context.service(type);
+    }
   }
-}
 }

@@ -212,7 +212,9 @@ final class BlockingRunTest {
           }
         };
 
-    assertThat(start(transfer, 100)).succeedsWithin(PATIENCE).isInstanceOf(InterruptedException.class);
+    assertThat(start(transfer, 100))
+        .succeedsWithin(PATIENCE)
+        .isInstanceOf(InterruptedException.class);
     assertThat(purses).containsExactly(100, 0);
   }
 

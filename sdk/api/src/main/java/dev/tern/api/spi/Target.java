@@ -116,8 +116,8 @@ public record Target(
   /**
    * Nothing may be thrown into the event loop that brought the answer, or the future would hang.
    * But a task's must hang if the result of its update cannot be read, since its code might make up
-   * for an update that was applied. So must that of a query that another build has answered. The throw
-   * ends that run.
+   * for an update that was applied. So must that of a query that another build has answered. The
+   * throw ends that run.
    */
   private <T> void settle(
       ActorMethod method, CompletableFuture<T> future, Answer answer, Function<Answer, T> reader) {

@@ -75,7 +75,9 @@ final class JobRun {
           SharedWalletRef.of(context, POOL).work(nested(step, it)).thenAccept(made::addAll);
       case RECOVER ->
           failInVain(context, new Rejected("declined"))
-              .thenCombine(failInVain(context.within(Duration.ofSeconds(1)), new IOException("away")), Boolean::logicalOr)
+              .thenCombine(
+                  failInVain(context.within(Duration.ofSeconds(1)), new IOException("away")),
+                  Boolean::logicalOr)
               .thenCompose(_ -> post(step, it.wallet(), ""));
       case STRAY -> post(step, NOWHERE, "").exceptionallyCompose(_ -> own(step + "a", "astray"));
       case GAMBLE ->

@@ -16,11 +16,9 @@ import dev.tern.testkit.treasury.TellerRef;
 import dev.tern.testkit.treasury.TellerType;
 import dev.tern.testkit.treasury.TreasuryRef;
 import dev.tern.testkit.treasury.TreasuryType;
-import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** With no fault, a task that has made an update comes to an end, and does not deny that update. */
 final class HalfDoneTaskTest {

@@ -209,7 +209,10 @@ final class TaskAcrossBuildsTest {
   @Test
   void andNoComponentThatTheLogLacksIsMadeUp() {
     assertListedUnder(
-        withCharge("new Charge(\"c\", 499)"), "(?s)499\\);(.*)int cents", "499, 5);$1int cents, int tax", "lacks Charge.tax");
+        withCharge("new Charge(\"c\", 499)"),
+        "(?s)499\\);(.*)int cents",
+        "499, 5);$1int cents, int tax",
+        "lacks Charge.tax");
     assertThat(runsOfWork).isOne();
   }
 

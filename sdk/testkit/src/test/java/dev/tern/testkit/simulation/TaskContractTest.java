@@ -98,7 +98,8 @@ final class TaskContractTest {
         "new OutOfMemoryError()"
       })
   void codeThatFailsAfterItsWorkIsListedAndAMendedBuildGoesOnFromThere(String error) {
-    String task = "return context.blocking(charge).thenCompose(it -> { %s return self.note(it.id()); });";
+    String task =
+        "return context.blocking(charge).thenCompose(it -> { %s return self.note(it.id()); });";
     assertThat(buy(task.formatted("var _ = far.note(\"stray\"); fail(" + error + ");")))
         .isInstanceOf(Answer.InDoubt.class);
     scenario.world.runForMs(60_000);

@@ -60,7 +60,17 @@ final class TaskShapesTest {
       List.of(COUNT_FAILURE, REFUND_UNAWAITED, REFUND_AND_THROW);
   private static final List<Form> PASSING = List.of(OBSERVE, OBSERVE, RETHROW, WRAP);
   private static final List<Form> LEAVES =
-      List.of(WORK_LEG, WORK_LEG, WORK_LEG, TRADE_LEG, QUERY_LEG, TIMED_WORK_LEG, TIMED_TRADE_LEG, TIMED_QUERY_LEG, DECLINED, DECLINED_IN_WORK);
+      List.of(
+          WORK_LEG,
+          WORK_LEG,
+          WORK_LEG,
+          TRADE_LEG,
+          QUERY_LEG,
+          TIMED_WORK_LEG,
+          TIMED_TRADE_LEG,
+          TIMED_QUERY_LEG,
+          DECLINED,
+          DECLINED_IN_WORK);
 
   private record Leg(String name, boolean timed) {}
 
@@ -244,8 +254,7 @@ final class TaskShapesTest {
       problems.add("an update came twice: " + notes);
     }
     for (Leg leg : legsOf(trial.plan(), "p")) {
-      long ends =
-          Stream.of("give ", "undo ").filter(it -> notes.contains(it + leg.name())).count();
+      long ends = Stream.of("give ", "undo ").filter(it -> notes.contains(it + leg.name())).count();
       if (ends != (notes.contains("take " + leg.name()) ? 1 : 0)
           || (!leg.timed() && notes.contains("undo " + leg.name()))) {
         problems.add(leg.name() + " is not whole: " + notes);

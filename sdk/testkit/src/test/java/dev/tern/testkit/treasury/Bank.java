@@ -1,9 +1,6 @@
 package dev.tern.testkit.treasury;
 
 import dev.tern.api.Rejected;
-import dev.tern.api.WorkFailed;
-import java.io.IOException;
-import java.util.stream.Stream;
 
 /** An outside service that a task asks in its blocking work. */
 public interface Bank {
@@ -25,5 +22,4 @@ public interface Bank {
   }
 
   String ask() throws Exception;
-
 }

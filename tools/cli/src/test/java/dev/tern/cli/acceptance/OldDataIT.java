@@ -149,8 +149,8 @@ final class OldDataIT {
         (key, expected) ->
             until(
                 key + " to note " + expected,
-                () -> http.call("Buyer/%s/notes".formatted(key)),
-                it -> it.served() && it.result().asText().equals(expected)));
+                () -> http.call("Buyer/%s/entries".formatted(key)),
+                it -> String.join(", ", it.entries()).equals(expected)));
     for (String key : notes.keySet()) {
       Reply.Status end = key.equals("rethrows") ? Reply.Status.REJECTED : Reply.Status.CONFIRMED;
       until(
