@@ -38,7 +38,7 @@ final class TaskContractTest {
         ShopRef far = ShopRef.of(context, "far");
         java.util.concurrent.Callable<?> bank = context.service(java.util.concurrent.Callable.class);
         java.util.concurrent.Callable<Charge> charge = () -> new Charge("c" + bank.call(), 499);
-        %s
+        BODY
       }
       """;
 
@@ -237,7 +237,7 @@ final class TaskContractTest {
   }
 
   private void deploy(String task) {
-    shop = CompiledActors.type("Shop", Instances.SINGLE, SHOP.formatted(task));
+    shop = CompiledActors.type("Shop", Instances.SINGLE, SHOP.replace("BODY", task));
     Callable<Integer> bank =
         () -> {
           asked++;
