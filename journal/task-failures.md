@@ -11,7 +11,7 @@ It is the contract of Temporal and Restate. A failure that may pass never reache
 | --- | --- | --- |
 | Who retries? | The run ends once nothing else is under way, and the shard's next run makes the call again. That path had its backoff, its list and its bounds already. | Retries within the run keep the run and its actor in memory throughout an outage. Only calls with a limit do so, since a fallback after 300 ms cannot wait for another run. |
 | May a task that only reads have its old fallback? | No. It asks for one with `within`. | A prototype told such a task, and threw the run away if it then made an update. That is a second contract, and a handler that sometimes runs. |
-| When does a limit begin? | At the step that holds the call, by that step's age. A query gets a step when its run ends. | A deadline in the log needs a new field. To count from each run's start, a limit of over three minutes would never be reached. |
+| When does a limit begin? | At the step that holds the call, by that step's age. A query gets a step when it first fails. | A deadline in the log needs a new field. To count from each run's start, a limit of over three minutes would never be reached. |
 | How is a timeout logged? | As a refusal with a fixed reason, which no host gives. | A flag in `Answer.Rejected` would go on every wire for what never leaves a log. |
 | What if the code throws? | The run waits for what has left, logs only how that ended, and is tried again. If nothing can have changed, the task is rejected. | An ordinary step says which calls followed from its answers. A mended build makes more, and would be stuck. To log nothing does the work again at each retry. To list every such task lets a player fill the list with a key that is too long. |
 | When is work's result logged? | At once. | With the next update, as before: work that a failed query followed was done again at each retry. |

@@ -1,7 +1,7 @@
 # E1109. A widening stranded the tasks that the last release left unfinished
 
-**Partly fixed.** Such a task is still stuck if that first build also drops or reorders a field of its arguments, or reorders the keys of an `EnumMap` in them.
-The value of a dropped field is gone, so no build can come to the logged hash. So it is if the build widens more than a few of many fields.
+**Fixed,** in part by refusing. The value of a dropped field is gone, so no build can come to the logged hash, and a node refuses a first build on such disks that drops a field of a parameter.
+One that reorders fields or the keys of an `EnumMap`, or widens more than a few of many fields, has the task listed until that is put back, as in [E1107](E1107-reordered-constants-strand-a-task.md).
 
 **Found by** a test of recent fixes from outside.
 
@@ -12,4 +12,4 @@ The value of a dropped field is gone, so no build can come to the logged hash. S
 **Fix** `EarlierFingerprints` writes the arguments again with one field narrower, then two, and so on, until they give that hash, or it has hashed 8 MiB.
 It also leaves out the marks of dropped fields, which that format lacks, and which would else strand a task whose types had not changed at all.
 
-**Test** `TaskAcrossBuildsTest#soIsOneThatDiskFormat6LoggedAfterAWidening` and `#unlessItWouldPassOtherValues`. `#orAfterADrop` is expected to fail.
+**Test** `TaskAcrossBuildsTest#soIsOneThatDiskFormat6LoggedAfterAWidening` and `#unlessItWouldPassOtherValues`. `#butAfterADropItIsListedAndEndsUnderItsOwnBuild` shows what `UpgradeCheckTest#besideOldTasksItMayDropNoFieldOfAParameter` prevents.

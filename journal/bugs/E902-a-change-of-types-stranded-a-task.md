@@ -1,6 +1,6 @@
 # E902. A change of types that needs nothing stranded the tasks under way
 
-**Partly fixed.** What is left is in [E1107](E1107-reordered-constants-strand-a-task.md) and [E1109](E1109-a-widening-strands-a-task-of-the-last-release.md).
+**Fixed,** but for the limit in [E1107](E1107-reordered-constants-strand-a-task.md). Logs of disk format 6 are [E1109](E1109-a-widening-strands-a-task-of-the-last-release.md).
 
 **Found by** a test of a studio's game from outside.
 

@@ -91,15 +91,6 @@ public class Rogue {
                     }));
   }
 
-  @Task
-  public static CompletableFuture<Long> workAsideOrReject(TaskContext context, String how) {
-    return workAside(context, how)
-        .exceptionally(
-            failure -> {
-              throw new Rejected(failure.getMessage());
-            });
-  }
-
   /** Makes the mischief in a later step of the task. */
   @Task
   public static CompletableFuture<Long> workLater(TaskContext context, String how) {

@@ -79,7 +79,7 @@ public final class ActorFailures {
   }
 
   /** Logs something amiss with a type, unless its like has been logged of late. */
-  synchronized void warn(String type, String trouble, String line) {
+  public synchronized void warn(String type, String trouble, String line) {
     if (mayLog(type + trouble, clockMs.getAsLong())) {
       LOG.warn("{}", line);
     }

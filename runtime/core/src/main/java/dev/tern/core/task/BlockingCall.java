@@ -14,10 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * A task's blocking work, seen as a call. A result or a {@link Rejected} is its last word, and is
@@ -27,8 +24,6 @@ import org.slf4j.LoggerFactory;
  * <p>A result that the log cannot hold has no bytes, and a later run does the work again.
  */
 final class BlockingCall<T> {
-  private static final Logger LOG = LoggerFactory.getLogger(BlockingCall.class);
-
   private static final String NO_ROOM = "too much blocking work is under way";
 
   private record Ending(@Nullable Object result, @Nullable Throwable thrown, Answer answer) {}
@@ -36,18 +31,15 @@ final class BlockingCall<T> {
   final CompletableFuture<T> future = new CompletableFuture<>();
   private final Loop loop;
   private final ClassLoader application;
-
-  /** Notes an exception, and words it for a caller. */
-  private final Function<Throwable, String> reporter;
-
+  private final TaskFailures failures;
   private final Callable<T> work;
   private @Nullable Ending ending;
 
   BlockingCall(
-      Loop loop, ClassLoader application, Function<Throwable, String> reporter, Callable<T> work) {
+      Loop loop, ClassLoader application, TaskFailures failures, Callable<T> work) {
     this.loop = loop;
     this.application = application;
-    this.reporter = reporter;
+    this.failures = failures;
     this.work = work;
   }
 
@@ -63,7 +55,7 @@ final class BlockingCall<T> {
             Ending last = lastWord();
             loop.execute(() -> end.accept(last));
           } catch (Throwable e) {
-            loop.execute(() -> end.accept(failure(e, "in blocking work, " + reporter.apply(e))));
+            loop.execute(() -> end.accept(failure(e, failures.report(e, true))));
           }
         };
     if (!loop.offload(errand)) {
@@ -125,12 +117,9 @@ final class BlockingCall<T> {
       }
       flaw = "a constructor changes it as it is read back";
     } catch (RuntimeException e) {
-      flaw = e.getMessage();
+      flaw = String.valueOf(e.getMessage());
     }
-    LOG.warn(
-        "The result of a task's blocking work cannot be logged, so a retry would do the work"
-            + " again: {}",
-        flaw);
+    failures.unlogged(flaw);
     return new Ending(result, null, new Answer.Confirmed(0, null));
   }
 

@@ -4,6 +4,7 @@ import dev.tern.api.spi.Answer;
 import dev.tern.core.task.TaskCall.Kind;
 import dev.tern.core.task.TaskCall.State;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -66,18 +67,11 @@ final class OpenCalls {
     return !byNumber.isEmpty() && !any(it -> it.underWay() || it.state == State.PAUSED);
   }
 
-  /** What the callers of such a run are told. */
-  Answer whyHeldUp() {
-    Answer why = UnfinishedTaskAnswers.STRANDED;
-    for (TaskCall call : all()) {
-      if (call.state == State.STALLED) {
-        return call.whyHeldUp();
-      }
-      if (call.state == State.FAILED
-          && (why.equals(UnfinishedTaskAnswers.STRANDED) || UnfinishedTaskAnswers.willPass(why))) {
-        why = call.whyHeldUp();
-      }
-    }
-    return why;
+  /** The failed call that such a run ends for: one that needs mending, if there is any. */
+  @Nullable TaskCall worstFailure() {
+    return all().stream()
+        .filter(it -> it.state != State.STRANDED)
+        .min(Comparator.comparing(it -> UnfinishedTaskAnswers.willPass(it.whyHeldUp())))
+        .orElse(null);
   }
 }

@@ -23,11 +23,8 @@ final class StepWriter {
 
   private int loggedCalls;
 
-  /** Whether work has ended, or a failure was retracted, which a later run must know. */
+  /** Whether a later run must know what has happened since, as when work has ended. */
   private boolean mustWrite;
-
-  /** Whether a read has a time limit, which counts across runs only once a step has the read. */
-  private boolean hasTimedRead;
 
   private boolean hasProgressed;
 
@@ -55,9 +52,12 @@ final class StepWriter {
   void asked(TaskCall call) {
     if (call.kind != Kind.READ) {
       calls.add(call);
-    } else {
-      hasTimedRead |= call.isTimed();
     }
+  }
+
+  /** A read's time limit counts across runs only once a step has that read. */
+  void keepTimeOf(TaskCall call) {
+    mustWrite |= call.number >= loggedCalls && log.hasSteps();
   }
 
   /** Takes an answer that the code is about to be told. */
@@ -86,7 +86,6 @@ final class StepWriter {
     logged(step, calls);
     calls.clear();
     loggedCalls = code.count();
-    hasTimedRead = false;
   }
 
   /**
@@ -109,7 +108,6 @@ final class StepWriter {
       releases.logged();
       withOutcome.clear();
       mustWrite = false;
-      hasTimedRead = false;
     }
     heard.removeFirst();
     List<TaskCall> logged = new ArrayList<>(calls);
@@ -124,7 +122,7 @@ final class StepWriter {
   void writeAnswers() {
     if (!calls.isEmpty() || !heard.fitOneStep()) {
       writeOutcomes();
-    } else if (!withOutcome.isEmpty() || (hasTimedRead && log.hasSteps())) {
+    } else if (!withOutcome.isEmpty()) {
       write();
     }
   }

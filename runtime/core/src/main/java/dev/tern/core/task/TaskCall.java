@@ -191,6 +191,13 @@ final class TaskCall {
         : UnfinishedTaskAnswers.causedBy(Objects.requireNonNull(failure));
   }
 
+  /** What the task is listed with, if that goes on. */
+  String trouble() {
+    return kind == Kind.BLOCKING && failure instanceof Answer.InDoubt it
+        ? "its blocking work keeps failing: " + it.reason()
+        : ((Answer.InDoubt) whyHeldUp()).reason();
+  }
+
   /** Whether a logged answer is one of the {@link LoggedFailures}. */
   boolean mayPassAfter(Answer logged) {
     return work != null

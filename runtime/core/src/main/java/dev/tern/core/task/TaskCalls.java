@@ -28,7 +28,6 @@ import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -50,7 +49,7 @@ final class TaskCalls {
   private final String callerName;
 
   private final Consumer<TaskCall> onCall;
-  private final Function<Throwable, String> reporter;
+  private final TaskFailures failures;
   private final Map<ActorId, Integer> updatesByCallee = new HashMap<>();
   private final CallsDigester digester;
   private final Catalog catalog;
@@ -77,8 +76,8 @@ final class TaskCalls {
       TaskLog log,
       CallAttempt attempt,
       Consumer<TaskCall> onCall,
-      Function<Throwable, String> reporter) {
-    this.reporter = reporter;
+      TaskFailures failures) {
+    this.failures = failures;
     this.loop = loop;
     this.caller = caller;
     this.catalog = catalog;
@@ -282,7 +281,7 @@ final class TaskCalls {
   }
 
   <T> CompletableFuture<T> blocking(Callable<T> work, long limitMs) {
-    BlockingCall<T> blocking = new BlockingCall<>(loop, application, reporter, work);
+    BlockingCall<T> blocking = new BlockingCall<>(loop, application, failures, work);
     piecesOfWork++;
     TaskCall asked =
         number(

@@ -60,6 +60,16 @@ record TaskFailures(ActorFailures failures, CallAttempt first) {
     };
   }
 
+  /** Notes a result of blocking work that the log cannot hold. */
+  void unlogged(String flaw) {
+    ActorMethod task = first.method();
+    failures.warn(
+        task.type().name(),
+        task.name(),
+        "A retry of %s would do its blocking work again, since the result cannot be logged: %s"
+            .formatted(task, flaw));
+  }
+
   String report(Throwable thrown, boolean counted) {
     ActorMethod task = first.method();
     return failures.report(

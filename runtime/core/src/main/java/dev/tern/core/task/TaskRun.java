@@ -110,7 +110,7 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run, TimeLimits.Run {
             log,
             attempt,
             this::asked,
-            thrown -> failures.report(thrown, true));
+            failures);
     this.beganMs = shard.host().loop().millis();
     this.nextStep = new StepWriter(log, code, exposures, releases);
     PacedAnswers turns = new PacedAnswers(shard, attempt);
@@ -166,7 +166,8 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run, TimeLimits.Run {
   /** Ends the run. From here on it logs nothing, and its code is told nothing. */
   @Override
   public void abandon() {
-    interrupt(CUT_SHORT);
+    saveProgress();
+    closer.answer(CUT_SHORT);
   }
 
   @Override
@@ -318,6 +319,7 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run, TimeLimits.Run {
     if (call.state == State.FAILED && awaits(call)) {
       if (call.isTimed()) {
         limits.failed(call);
+        nextStep.keepTimeOf(call);
       } else if (call.isLost() && call.renewsIfLost) {
         nextStep.retract(call);
       }
@@ -507,8 +509,9 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run, TimeLimits.Run {
     if (phase instanceof Running && open.areWhollyLost() && !log.hasKeyFromTask()) {
       open.all().forEach(it -> releases.heard(it, Objects.requireNonNull(it.failure)));
       finish(Objects.requireNonNull(open.all().iterator().next().failure));
-    } else if (open.any(it -> it.state != State.STRANDED)) {
-      interrupt(open.whyHeldUp());
+    } else if (open.worstFailure() instanceof TaskCall failed) {
+      saveProgress();
+      closer.answer(failed.whyHeldUp(), failed.trouble());
     } else {
       closer.cannotGoOn(HostStats.Event.TASK_STRANDED, UnfinishedTaskAnswers.STRANDED);
     }
@@ -531,12 +534,6 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run, TimeLimits.Run {
     } else {
       abandon();
     }
-  }
-
-  /** Ends the run with no outcome. */
-  private void interrupt(Answer why) {
-    saveProgress();
-    closer.answer(why);
   }
 
   /** Leaves in the log what the next run will need. */

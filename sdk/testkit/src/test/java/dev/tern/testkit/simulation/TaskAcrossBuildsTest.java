@@ -22,7 +22,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A task has taken goods from Ana and cannot reach Bo, when another build is deployed. */
 final class TaskAcrossBuildsTest {
@@ -98,11 +97,13 @@ final class TaskAcrossBuildsTest {
     itIsFinishedAfterAChangeOfTypes(pattern, replacement);
   }
 
+  /** A node refuses such a build as its first on those disks. */
   @Test
-  @ExpectedToFail("E1109")
-  void orAfterADrop() {
-    soIsOneThatDiskFormat6LoggedAfterAWidening(
-        "(?s)(static final.*)String label.*?;", "@Dropped(\"label\") $1");
+  void butAfterADropItIsListedAndEndsUnderItsOwnBuild() {
+    logIsOfFormat6 = true;
+
+    assertListedUnder(
+        FIRST, "(?s)(static final.*)String label.*?;", "@Dropped(\"label\") $1", "the same calls");
   }
 
   @Test

@@ -66,17 +66,23 @@ class HeapIT {
   void greedyBlockingWorkFailsAndCostsNoNode() throws IOException {
     try (var rogues = new RogueCluster(HeapIT.class, THREE_NODES)) {
       for (String how : List.of("fillHeapAndCatch", "fillHeap", "fillHeapInJdk")) {
-        Reply reply = rogues.insist("Rogue/" + how + "/workAsideOrReject", how);
+        rogues.insist("Rogue/" + how + "/count");
+        assertThat(rogues.http().call("Rogue/" + how + "/workAside", how).inDoubt()).isTrue();
+        String listed =
+            Patience.until(
+                "the task to be listed",
+                () -> rogues.cluster().attempt("tasks list").output(),
+                it -> it.contains("Rogue/" + how + "/"));
         rogues.assertNoNodeDied();
-        assertThat(reply.detail()).as(how).contains("too much memory");
+        assertThat(listed).as(how).contains("too much memory");
+        listed
+            .lines()
+            .filter(it -> it.contains("Rogue/"))
+            .forEach(it -> rogues.cluster().run("tasks drop " + it.substring(0, 16)));
         assertThat(rogues.count("Rogue/" + how)).as(how).isEqualTo(1);
       }
       assertThat(rogues.insist("Rogue/honest/workAside", "churn").status())
           .isEqualTo(Status.CONFIRMED);
-
-      assertThat(rogues.http().call("Rogue/heedless/workAside", "fillHeapAndCatch").inDoubt())
-          .isTrue();
-      Patience.until("the task to be listed", rogues::logs, it -> it.contains("is stuck"));
       rogues.assertNoNodeDied();
     }
   }

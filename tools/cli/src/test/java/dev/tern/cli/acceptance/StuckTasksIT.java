@@ -30,7 +30,7 @@ class StuckTasksIT {
       assertThat(abroad.call("Rogue/cy/relay", "di", service.toString()).inDoubt()).isTrue();
 
       String listed = awaitStuck(cluster, 2);
-      assertThat(listed).contains("Rogue/ana/relay [\"bo\",", "blocking work has failed");
+      assertThat(listed).contains("Rogue/ana/relay [\"bo\",", "blocking work keeps failing");
       assertThat(cluster.attempt("status").output()).contains("Stuck tasks in virginia: 1");
       String check = "check --app " + buildWithRelayRenamed(folder);
       assertThat(cluster.attempt(check).output()).contains("Rogue.relay, which is half done");
