@@ -35,8 +35,7 @@ final class BlockingCall<T> {
   private final Callable<T> work;
   private @Nullable Ending ending;
 
-  BlockingCall(
-      Loop loop, ClassLoader application, TaskFailures failures, Callable<T> work) {
+  BlockingCall(Loop loop, ClassLoader application, TaskFailures failures, Callable<T> work) {
     this.loop = loop;
     this.application = application;
     this.failures = failures;

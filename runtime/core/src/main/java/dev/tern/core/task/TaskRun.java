@@ -103,14 +103,7 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run, TimeLimits.Run {
     this.exposures = new InDoubtUpdates(log);
     this.releases = new OutcomeReleaser(shard, exposures);
     this.code =
-        new TaskCalls(
-            shard.host().loop(),
-            caller,
-            catalog,
-            log,
-            attempt,
-            this::asked,
-            failures);
+        new TaskCalls(shard.host().loop(), caller, catalog, log, attempt, this::asked, failures);
     this.beganMs = shard.host().loop().millis();
     this.nextStep = new StepWriter(log, code, exposures, releases);
     PacedAnswers turns = new PacedAnswers(shard, attempt);
