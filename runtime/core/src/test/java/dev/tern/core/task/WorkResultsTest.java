@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Named;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -59,11 +60,11 @@ final class WorkResultsTest {
     ring.add(List.of(ring));
     return Stream.of(
         Arguments.of(List.of(new StringBuilder()), "StringBuilder"),
-        Arguments.of(ring, "nests"),
-        Arguments.of(Collections.nCopies(Integer.MAX_VALUE, "a".repeat(1000)), "bytes"));
+        Arguments.of(Named.of("a ring", ring), "nests"),
+        Arguments.of(Named.of("terabytes", Collections.nCopies(Integer.MAX_VALUE, "a".repeat(1000))), "bytes"));
   }
 
-  @ParameterizedTest(name = "{1}")
+  @ParameterizedTest
   @MethodSource("othersAndWhy")
   void anyOtherIsRefused(Object result, String why) {
     assertThatThrownBy(() -> WorkResults.write(result))

@@ -23,7 +23,7 @@ public record Job(long id, String path, List<Branch> branches) {
     DRAW,
     /** Posts what blocking work gave, which is new each time and may fail. */
     LOOK_UP,
-    /** Posts what blocking work gave, as a record. */
+    /** Posts what blocking work gave, which never changes but cannot be logged. */
     LOOK_UP_OBJECT,
     /** Calls a task of another actor. */
     NEST,

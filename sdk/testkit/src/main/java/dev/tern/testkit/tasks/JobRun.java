@@ -20,6 +20,8 @@ final class JobRun {
   private static final String NOWHERE = "~99~nobody";
   static final String MINTED = "minted ";
 
+  private record Found(long value) {}
+
   private final TaskContext context;
   private final Job job;
   private final List<Posting> made = new ArrayList<>();
@@ -61,13 +63,13 @@ final class JobRun {
               .thenCompose(_ -> post(step + "a", it.other(), context.random().nextInt()));
       case LOOK_UP ->
           context
-              .blocking(() -> lookUp(outside))
+              .blocking(() -> new Found(lookUp(outside)))
               .thenCompose(found -> post(step, it.wallet(), found))
               .thenCompose(count -> own(step + "a", count));
       case LOOK_UP_OBJECT ->
           context
-              .blocking(() -> new Branch(it.kind(), it.wallet(), "" + lookUp(outside)))
-              .thenCompose(found -> post(step, found.wallet(), found.other()));
+              .<Object>blocking(() -> new StringBuilder(it.wallet()))
+              .thenCompose(found -> post(step, found.toString(), ""));
       case NEST ->
           WalletRef.of(context, it.wallet()).work(nested(step, it)).thenAccept(made::addAll);
       case POOL -> pool(step).thenCompose(count -> own(step + "a", count));
