@@ -11,6 +11,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +31,7 @@ final class DeadlockBreaker {
   private final AtomicBoolean watching = new AtomicBoolean();
   private final AtomicBoolean probing = new AtomicBoolean();
   private final AtomicLong endedByClient = new AtomicLong();
+  private final AtomicLong failedCalls = new AtomicLong();
   private volatile @Nullable Thread client;
   private long turn;
 
@@ -59,6 +61,12 @@ final class DeadlockBreaker {
     }
   }
 
+  /** Tells, whenever it is asked, whether any call has been failed from now on. */
+  BooleanSupplier failuresFromNow() {
+    long before = failedCalls.get();
+    return () -> failedCalls.get() != before;
+  }
+
   private synchronized void addToTurn(CompletableFuture<?> call) {
     if (madeThisTurn.isEmpty()) {
       loop.execute(this::endTurn);
@@ -86,9 +94,9 @@ final class DeadlockBreaker {
       boolean stuck = waits && clientWaits() && probing.get() && endedByClient.get() == seenEnded;
       waited = stuck ? waited.plus(patience) : Duration.ZERO;
       if (waited.compareTo(LONGEST_WAIT) >= 0) {
-        List.copyOf(open).forEach(DeadlockBreaker::fail);
+        List.copyOf(open).forEach(this::fail);
       } else if (stuck) {
-        takeCallsOf(seenTurn).forEach(DeadlockBreaker::fail);
+        takeCallsOf(seenTurn).forEach(this::fail);
       }
     } while (keepsWatching());
   }
@@ -102,7 +110,8 @@ final class DeadlockBreaker {
   }
 
   /** What is chained to a call may wait too, and must not keep the others from failing. */
-  private static void fail(CompletableFuture<?> call) {
+  private void fail(CompletableFuture<?> call) {
+    failedCalls.incrementAndGet();
     Thread.startVirtualThread(() -> call.completeExceptionally(new InDoubt(ClientFuture.WAITED)));
   }
 

@@ -7,6 +7,7 @@ import dev.tern.core.call.AnswerCodec;
 import dev.tern.core.cluster.DateLeaps;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * on any thread.
  */
 final class InDoubtKeys {
+  static final BooleanSupplier NEVER = () -> false;
+
   private static final int MOST = 1 << 16;
 
   record Name(int type, String key, String idempotencyKey) {}
@@ -27,14 +30,27 @@ final class InDoubtKeys {
 
   /** The listener to give a call, which is told no refusal if the call has a key. */
   Consumer<Answer> observing(Request request, Consumer<Answer> listener) {
-    return observing(request, NO_DATE, listener);
+    return observing(request, NO_DATE, NEVER, listener);
   }
 
-  /** The same, for a call that is made at this time of the region. */
-  Consumer<Answer> observing(Request request, long dateMs, Consumer<Answer> listener) {
-    return nameOf(request) instanceof Name name
-        ? answer -> listener.accept(judge(name, dateMs, answer))
-        : listener;
+  /**
+   * The same, for a call that is made at this time of the region.
+   *
+   * @param doubted whether the {@link DeadlockBreaker} may have told the program that the call is
+   *     in doubt, so that it will not hear the answer
+   */
+  Consumer<Answer> observing(
+      Request request, long dateMs, BooleanSupplier doubted, Consumer<Answer> listener) {
+    if (!(nameOf(request) instanceof Name name)) {
+      return listener;
+    }
+    return answer -> {
+      Answer judged = judge(name, dateMs, answer);
+      if (doubted.getAsBoolean()) {
+        note(name, dateMs);
+      }
+      listener.accept(judged);
+    };
   }
 
   Request dated(Request request, long dateMs) {
@@ -58,11 +74,7 @@ final class InDoubtKeys {
 
   synchronized Answer judge(Name name, long dateMs, Answer answer) {
     if (answer instanceof Answer.InDoubt) {
-      long firstMs = oldestFirst.getOrDefault(name, NO_DATE);
-      oldestFirst.putLast(name, firstMs == NO_DATE ? dateMs : firstMs);
-      if (oldestFirst.size() > MOST) {
-        oldestFirst.pollFirstEntry();
-      }
+      note(name, dateMs);
     } else if (answer instanceof Answer.Confirmed || answer instanceof Answer.Rejected) {
       oldestFirst.replace(name, NO_DATE);
     }
@@ -73,6 +85,14 @@ final class InDoubtKeys {
           doubtOfEarlierCall(it.reason());
       default -> answer;
     };
+  }
+
+  private synchronized void note(Name name, long dateMs) {
+    long firstMs = oldestFirst.getOrDefault(name, NO_DATE);
+    oldestFirst.putLast(name, firstMs == NO_DATE ? dateMs : firstMs);
+    if (oldestFirst.size() > MOST) {
+      oldestFirst.pollFirstEntry();
+    }
   }
 
   private static Answer doubtOfEarlierCall(String why) {

@@ -39,6 +39,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -119,20 +120,22 @@ public final class TernClient implements Tern, AutoCloseable {
   public void call(Request asked, Consumer<Answer> given) {
     Request request = asked.withTrace(Trace.parse(traceparent.get()));
     Consumer<Answer> listener = labelling(given);
+    BooleanSupplier doubted =
+        request.idempotencyKey() == null ? InDoubtKeys.NEVER : deadlocks.failuresFromNow();
     // A call from the client's own thread must not pass one that another thread made before it.
     if (endpoint.inLoop() && handedOver.get() == 0 && !closed.get()) {
-      start(request, listener);
+      start(request, doubted, listener);
     } else {
-      handOver(() -> start(request, listener), doubts.observing(request, listener));
+      handOver(() -> start(request, doubted, listener), doubts.observing(request, listener));
     }
   }
 
-  private void start(Request request, Consumer<Answer> listener) {
+  private void start(Request request, BooleanSupplier doubted, Consumer<Answer> listener) {
     if (request.idempotencyKey() == null) {
       caller.call(request, listener);
     } else {
       long dateMs = routes.dateMs(endpoint.millis());
-      caller.call(doubts.dated(request, dateMs), doubts.observing(request, dateMs, listener));
+      caller.call(doubts.dated(request, dateMs), doubts.observing(request, dateMs, doubted, listener));
     }
   }
 

@@ -12,6 +12,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 
 final class DeadlockBreakerTest {
@@ -21,6 +22,9 @@ final class DeadlockBreakerTest {
       DeadlockBreaker breaker = new DeadlockBreaker(loop, Duration.ofMillis(10));
       var earlier = new CompletableFuture<Long>();
       CompletableFuture.runAsync(() -> breaker.add(earlier), loop).join();
+
+      BooleanSupplier anyFailed = breaker.failuresFromNow();
+      assertThat(anyFailed.getAsBoolean()).isFalse();
 
       Runnable waits =
           () -> {
@@ -35,6 +39,7 @@ final class DeadlockBreakerTest {
           .hasCauseInstanceOf(InDoubt.class)
           .hasMessageContaining("thenCompose");
       assertThat(earlier).isNotDone();
+      assertThat(anyFailed.getAsBoolean()).isTrue();
     }
   }
 

@@ -2,7 +2,11 @@ package dev.tern.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Request;
+import dev.tern.api.spi.TradePart;
+import java.lang.reflect.Proxy;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -34,6 +38,23 @@ final class InDoubtKeysTest {
 
     doubts.judge(SENT, 60 * minuteMs, new Answer.Confirmed(1, null));
     assertThat(doubts.dateOf(SENT, 90 * minuteMs)).isEqualTo(90 * minuteMs);
+  }
+
+  @Test
+  void aKeyIsInDoubtIfItsFutureWasFailedForADeadlockThoughAnAnswerCame() {
+    ActorType<?> type =
+        (ActorType<?>)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {ActorType.class}, (_, _, _) -> SENT.type());
+    Request sent =
+        Request.of(TradePart.methodOf(type), SENT.key(), new byte[0])
+            .withIdempotencyKey(SENT.idempotencyKey());
+
+    doubts.observing(sent, 60_000, () -> true, _ -> {}).accept(new Answer.Confirmed(1, null));
+
+    assertThat(doubts.dateOf(SENT, 60 * 60_000)).isEqualTo(16 * 60_000);
+    assertThat(doubts.judge(SENT, 1, new Answer.Invalid(Answer.Flaw.UNAUTHENTICATED, "expired")))
+        .isInstanceOf(Answer.InDoubt.class);
   }
 
   @Test
