@@ -135,7 +135,8 @@ public final class TernClient implements Tern, AutoCloseable {
       caller.call(request, listener);
     } else {
       long dateMs = routes.dateMs(endpoint.millis());
-      caller.call(doubts.dated(request, dateMs), doubts.observing(request, dateMs, doubted, listener));
+      caller.call(
+          doubts.dated(request, dateMs), doubts.observing(request, dateMs, doubted, listener));
     }
   }
 

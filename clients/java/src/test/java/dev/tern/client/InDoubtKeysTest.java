@@ -45,7 +45,9 @@ final class InDoubtKeysTest {
     ActorType<?> type =
         (ActorType<?>)
             Proxy.newProxyInstance(
-                getClass().getClassLoader(), new Class<?>[] {ActorType.class}, (_, _, _) -> SENT.type());
+                getClass().getClassLoader(),
+                new Class<?>[] {ActorType.class},
+                (_, _, _) -> SENT.type());
     Request sent =
         Request.of(TradePart.methodOf(type), SENT.key(), new byte[0])
             .withIdempotencyKey(SENT.idempotencyKey());

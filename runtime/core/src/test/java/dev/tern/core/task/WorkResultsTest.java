@@ -61,7 +61,9 @@ final class WorkResultsTest {
     return Stream.of(
         Arguments.of(List.of(new StringBuilder()), "StringBuilder"),
         Arguments.of(Named.of("a ring", ring), "nests"),
-        Arguments.of(Named.of("terabytes", Collections.nCopies(Integer.MAX_VALUE, "a".repeat(1000))), "bytes"));
+        Arguments.of(
+            Named.of("terabytes", Collections.nCopies(Integer.MAX_VALUE, "a".repeat(1000))),
+            "bytes"));
   }
 
   @ParameterizedTest
