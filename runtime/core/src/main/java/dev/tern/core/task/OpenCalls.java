@@ -17,7 +17,11 @@ final class OpenCalls {
   /** Whether a call that has had its last answer may have changed something. */
   private boolean hasActed;
 
+  /** Spares a task with no work a search. */
+  private boolean hasHadWork;
+
   void add(TaskCall call) {
+    hasHadWork |= call.kind == Kind.BLOCKING;
     byNumber.put(call.number, call);
   }
 
@@ -59,7 +63,7 @@ final class OpenCalls {
   }
 
   boolean hasWorkUnderWay() {
-    return any(it -> it.kind == Kind.BLOCKING && it.underWay());
+    return hasHadWork && any(it -> it.kind == Kind.BLOCKING && it.underWay());
   }
 
   /** Whether only another run can bring an answer. */

@@ -301,9 +301,6 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run, TimeLimits.Run {
     } else {
       failed(call, answer);
     }
-    if (call.kind == Kind.BLOCKING) {
-      noteWork();
-    }
     advanceSoon();
   }
 
@@ -328,11 +325,10 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run, TimeLimits.Run {
   public void retry(TaskCall call) {
     if (call.updates()) {
       nextStep.retract(call);
-      advanceSoon();
     } else {
       sender.send(call);
-      noteWork();
     }
+    advanceSoon();
   }
 
   @Override
@@ -346,12 +342,11 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run, TimeLimits.Run {
     }
     call.state = State.TIMED_OUT;
     hear(call, Target.TIMED_OUT);
-    noteWork();
     advanceSoon();
   }
 
   private void noteWork() {
-    log.noteWork(!closer.closed() && open.hasWorkUnderWay());
+    log.noteWork(open.hasWorkUnderWay());
   }
 
   private void hear(TaskCall call, Answer answer) {
@@ -442,6 +437,7 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run, TimeLimits.Run {
     if (closer.closed() || codeHasJustEnded()) {
       return;
     }
+    noteWork();
     switch (phase) {
       case Replaying _ -> {}
       case Halted it -> {
@@ -487,9 +483,7 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run, TimeLimits.Run {
     if (shard.batchFull()) {
       shard.afterCommit(this::advanceSoon);
     } else if (nextStep.write() instanceof List<TaskCall> logged) {
-      if (logged.stream().anyMatch(it -> it.kind == Kind.BLOCKING)) {
-        noteWork();
-      }
+      noteWork();
       sender.sendAfterStep(logged, closer.latest());
       advanceSoon();
     } else {

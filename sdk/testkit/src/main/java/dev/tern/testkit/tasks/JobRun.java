@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.random.RandomGenerator;
 
 /** The code of the tasks. It notes postings in the order that their answers come. */
@@ -68,7 +69,7 @@ final class JobRun {
               .thenCompose(count -> own(step + "a", count));
       case LOOK_UP_OBJECT ->
           context
-              .<Object>blocking(() -> new StringBuilder(it.wallet()))
+              .<Object>blocking(() -> new AtomicReference<>(it.wallet()))
               .thenCompose(found -> post(step, found.toString(), ""));
       case NEST ->
           WalletRef.of(context, it.wallet()).work(nested(step, it)).thenAccept(made::addAll);

@@ -222,6 +222,38 @@ final class TaskContractTest {
     assertThat(notesOf("far")).isEqualTo("give;");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ShopRef.of(context, \"~9~bo\").notes()",
+        "context.together(ShopRef.to(\"ana\").agree(), ShopRef.to(\"~9~bo\").agree())"
+      })
+  void aKeyOfNoRegionIsAFinalAnswer(String call) {
+    buy(
+        """
+        return self.note("take").thenCompose(_ -> %s)
+            .handle((_, e) -> e == null ? "give" : "refund").thenCompose(self::note);
+        """
+            .formatted(call));
+
+    assertEndsWith("take;refund;");
+  }
+
+  @Test
+  void aTaskThatPaysThirtyThousandEnds() {
+    deploy(
+        """
+        return self.note("take").thenCompose(_ -> java.util.concurrent.CompletableFuture.allOf(
+            java.util.stream.IntStream.range(0, 30_000)
+                .mapToObj(_ -> ShopRef.of(context, context.mintKey()).agree())
+                .toArray(java.util.concurrent.CompletableFuture[]::new)))
+            .thenCompose(_ -> self.note("all paid"));
+        """);
+    scenario.call(scenario.inWest, request("ana", "buy"));
+
+    assertEndsWith("take;all paid;");
+  }
+
   private void assertEndsWith(String notes) {
     scenario.world.runForMs(1000);
     for (int i = 0; i < 120 && scenario.taskMarks() > 0; i++) {
