@@ -16,6 +16,7 @@ import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.cluster.SimRegion;
 import dev.tern.testkit.cluster.Wiring;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -114,6 +115,43 @@ final class NewerValueTest {
     assertThat(potions(newer, "saver")).isEqualTo(10);
     assertThat(potions(newer, "buyer")).isEqualTo(9);
     assertThat(potions(newer, "ana")).isEqualTo(11 - WAYS.size());
+  }
+
+  @Test
+  void aTaskWaitsForAResultThatLacksAFieldAndNeverReadsZero() {
+    String source =
+        """
+        long potions = 10;
+        @Update void open() {}
+        @Update void add(long more) { potions += more; }
+        @Query long potions() { return potions; }
+        @Query Offer offer() { return new Offer(%s); }
+        record Offer(%s) { long worth() { return %s; } }
+        @Task static java.util.concurrent.CompletableFuture<Void> order(TaskContext context, String to) {
+          TraderRef self = TraderRef.of(context, context.key());
+          return self.add(-1).thenCompose(_ -> TraderRef.of(context, to).offer())
+              .thenApply(Offer::worth).exceptionally(_ -> 0L).thenCompose(self::add);
+        }
+        """;
+    ActorType<?> older =
+        CompiledActors.type("Trader", Instances.SINGLE, source.formatted("1", "int id", "0"));
+    ActorType<?> newer =
+        CompiledActors.type(
+            "Trader", Instances.SINGLE, source.formatted("1, 7", "int id, long bonus", "bonus"));
+    scenario.deploy(new Catalog(List.of(newer)));
+    scenario.settled(scenario.inEast, request(newer, "seller", "open"));
+    deploy(scenario.east, older);
+
+    assertThat(scenario.settled(scenario.inWest, request(newer, "ana", "order", "seller")))
+        .isInstanceOf(Answer.InDoubt.class);
+    scenario.world.runForMs(20_000);
+    assertThat(scenario.west.nodes().getFirst().stuckTasks())
+        .singleElement()
+        .matches(it -> it.reason().contains("Offer.bonus"));
+    deploy(scenario.east, newer);
+    scenario.world.runForMs(60_000);
+
+    assertThat(potions(newer, "ana")).isEqualTo(16);
   }
 
   private void deploy(SimRegion region, ActorType<?> type) {
