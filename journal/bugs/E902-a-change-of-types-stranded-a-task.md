@@ -1,6 +1,6 @@
 # E902. A change of types that needs nothing stranded the tasks under way
 
-**Partly fixed.** What is left is in [E1107](E1107-reordered-constants-strand-a-task.md) and [E1109](E1109-a-widening-strands-a-task-of-the-last-release.md).
+**Fixed,** but for the limit in [E1107](E1107-reordered-constants-strand-a-task.md). Logs of disk format 6 are [E1109](E1109-a-widening-strands-a-task-of-the-last-release.md).
 
 **Found by** a test of a studio's game from outside.
 
@@ -12,5 +12,3 @@
 One hash of a canonical form would be smaller, but no later build could take a dropped field out of it. It costs 9 bytes a step and 16 for each field, and one more pass over the arguments.
 
 **Test** `TaskAcrossBuildsTest`, which also checks that other values are still noticed.
-
-**Test of what is left** The digest of a step still depends on some changes of type, as in [E1107](E1107-reordered-constants-strand-a-task.md). Its case `TaskAcrossBuildsTest#orThatItMakesInTurn` is expected to fail.

@@ -7,6 +7,7 @@ import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Request;
 import dev.tern.api.spi.RunStopped;
 import dev.tern.core.ActorId;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * Makes each step of a task a run of its own. If a later step than the first is stopped, the task's
  * future fails with the stop, whatever the code made of it, and the code is told nothing more.
  */
-final class GuardedTask implements TaskContext {
+final class GuardedTask {
   /** By then the run of the task has ended, and nobody waits for the work. */
   private static final long BLOCKING_LIMIT_MS = 3 * 60_000;
 
@@ -48,7 +49,7 @@ final class GuardedTask implements TaskContext {
     CompletableFuture<byte[]> running;
     ActorThread thread = ActorThread.enter(code, methodId, context);
     try {
-      running = type.start(methodId, arguments, this);
+      running = type.start(methodId, arguments, context());
       // A future keeps what its callbacks throw, so the run that fails it has to be told.
       if (running.state() == Future.State.FAILED) {
         RunChecks.caught(running.exceptionNow());
@@ -72,6 +73,11 @@ final class GuardedTask implements TaskContext {
     return outcome;
   }
 
+  /** The context that the code is started with. */
+  TaskContext context() {
+    return new Guarded(context);
+  }
+
   private <T> void step(Consumer<T> listener, T heard) {
     if (stopped) {
       return;
@@ -90,33 +96,6 @@ final class GuardedTask implements TaskContext {
       stopped = true;
       outcome.completeExceptionally(e);
     }
-  }
-
-  @Override
-  public void call(Request request, Consumer<Answer> listener) {
-    checkUse();
-    context.call(request, answer -> step(listener, answer));
-  }
-
-  @Override
-  public void inquire(String receipt, Consumer<Answer> listener) {
-    checkUse();
-    context.inquire(receipt, answer -> step(listener, answer));
-  }
-
-  @Override
-  public <T> CompletableFuture<T> blocking(Callable<T> work) {
-    checkUse();
-    CompletableFuture<T> told = newFuture();
-    BiConsumer<T, Throwable> tell = (value, e) -> step(it -> settle(it, value, e), told);
-    RunningMethod task =
-        code.type() instanceof ActorType<?> type
-            ? new RunningMethod(ActorId.of(type.id(), key()), methodId)
-            : null;
-    Callable<T> guarded =
-        () -> BlockingRun.call(work, task, loader, BLOCKING_LIMIT_MS, BLOCKING_GRACE_MS);
-    var _ = context.blocking(guarded).whenComplete(tell);
-    return told;
   }
 
   /** A handler that has caught the stop must not act on it: another host may not be stopped. */
@@ -140,7 +119,7 @@ final class GuardedTask implements TaskContext {
     return ActorThread.current() instanceof ActorThread thread ? thread.stop() : null;
   }
 
-  static <T> void settle(CompletableFuture<T> future, T value, @Nullable Throwable e) {
+  private static <T> void settle(CompletableFuture<T> future, T value, @Nullable Throwable e) {
     if (e == null) {
       future.complete(value);
     } else {
@@ -148,35 +127,71 @@ final class GuardedTask implements TaskContext {
     }
   }
 
-  @Override
-  public <T> CompletableFuture<T> newFuture() {
-    return context.newFuture();
-  }
+  /** What the code is given for one of the task's contexts. */
+  private final class Guarded implements TaskContext {
+    private final TaskContext context;
 
-  @Override
-  public String key() {
-    return context.key();
-  }
+    Guarded(TaskContext context) {
+      this.context = context;
+    }
 
-  @Override
-  public Instant now() {
-    return context.now();
-  }
+    @Override
+    public void call(Request request, Consumer<Answer> listener) {
+      checkUse();
+      context.call(request, answer -> step(listener, answer));
+    }
 
-  @Override
-  public RandomGenerator random() {
-    checkThread();
-    return context.random();
-  }
+    @Override
+    public void inquire(String receipt, Consumer<Answer> listener) {
+      checkUse();
+      context.inquire(receipt, answer -> step(listener, answer));
+    }
 
-  @Override
-  public String mintKey() {
-    checkThread();
-    return context.mintKey();
-  }
+    @Override
+    public <T> CompletableFuture<T> blocking(Callable<T> work) {
+      checkUse();
+      CompletableFuture<T> told = newFuture();
+      BiConsumer<T, Throwable> tell = (value, e) -> step(it -> settle(it, value, e), told);
+      RunningMethod task =
+          code.type() instanceof ActorType<?> type
+              ? new RunningMethod(ActorId.of(type.id(), key()), methodId)
+              : null;
+      Callable<T> guarded =
+          () -> BlockingRun.call(work, task, loader, BLOCKING_LIMIT_MS, BLOCKING_GRACE_MS);
+      var _ = context.blocking(guarded).whenComplete(tell);
+      return told;
+    }
 
-  @Override
-  public <S> S service(Class<S> type) {
-    return context.service(type);
+    @Override
+    public TaskContext within(Duration limit) {
+      return new Guarded(context.within(limit));
+    }
+
+    @Override
+    public String key() {
+      return context.key();
+    }
+
+    @Override
+    public Instant now() {
+      return context.now();
+    }
+
+    @Override
+    public RandomGenerator random() {
+      checkThread();
+      return context.random();
+    }
+
+    @Override
+    public String mintKey() {
+      checkThread();
+      return context.mintKey();
+    }
+
+    @Override
+    public <S> S service(Class<S> type) {
+      return context.service(type);
+    }
   }
 }
