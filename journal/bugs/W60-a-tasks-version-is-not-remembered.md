@@ -1,6 +1,6 @@
 # W60. After a task of a shared actor, its caller was shown an older view
 
-**Partly fixed.** A view of another shared actor, which the task has updated, can still lack that update for as long as its push takes: if the task was rejected, over plain HTTP, or on a socket that is newer than the answer.
+**Fixed.**
 
 **Showed** A keyed task updated its own multi-instance actor in the sequencer's region, and was confirmed at version 3. The same client's `confirmed` view then showed version 2.
 
@@ -19,4 +19,8 @@
 **Second fix** A task's confirmation, and so its stored outcome, holds the versions of up to 1,024 other shared actors that it or its nested tasks updated. A Java client or a socket notes them.
 Each goes by a digest, so that no caller learns a key. It costs about 10 bytes and one hash for each.
 
-**Left** No JSON reply has those versions, and no rejection. The `latest` view has the update. `MonotonicReadTest#andForWhatATaskHasDoneToAnotherActor` failed before the second fix, and `#evenIfTheTaskIsThenRejected` is expected to fail.
+**Third fix** A rejection holds those versions too, and that of the task's own actor. A JSON answer has up to 256 of them as one token, `seen`, which a query or a socket's greeting gives back.
+The TypeScript and C# clients give their latest to each new socket. A token bears the era in which it was made, and counts for nothing after a restore.
+A map of names and versions would have been plainer, but tells a player the keys that a task used.
+
+**Test** `MonotonicReadTest#andForWhatATaskHasDoneToAnotherActor` and `#evenIfTheTaskIsThenRejected`, `HttpServerTest#whatATaskHasSeenKeepsALaterViewFromBeingOlder`, and a case of each client.

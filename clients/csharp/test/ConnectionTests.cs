@@ -84,6 +84,24 @@ internal static class ConnectionTests
         }
     }
 
+    public static void ANewSocketIsToldWhatTasksHaveSeenHoweverTheyEnded()
+    {
+        using var script = new Script();
+        EndACall(""" "status":"confirmed","result":[],"version":1,"seen":"a" """);
+        EndACall(""" "status":"rejected","reason":"no","seen":"b" """);
+
+        _ = script.Single.Entries();
+        Same(script.Asked().Seen, "a,b");
+
+        void EndACall(string members)
+        {
+            _ = script.Single.Entries().ContinueWith(it => it.Exception, TaskScheduler.Default);
+            ScriptedSocket socket = script.Asked();
+            socket.Answer(members);
+            socket.Break();
+        }
+    }
+
     public static void AWatchSkipsToTheLatestValueAndResumesFromItsMark()
     {
         using var script = new Script();

@@ -47,6 +47,8 @@ export interface Events {
 /** The id of greetings and pings. Requests are numbered from 1. */
 const OWN_ID = 0;
 const RENEWAL_ID = -1;
+/** It has room for more actors than a socket remembers. */
+const MOST_SEEN_CHARS = 8192;
 /** A node breaks its silence under this id before a ping is due, which costs it far less. */
 const HEARTBEAT_ID = -2;
 /** An idle socket is pinged after so many `silenceMs`, and before a load balancer would close it. */
@@ -135,6 +137,9 @@ export class Connection {
   /** The greeting and the pings that have yet to be answered, oldest first. */
   private unanswered: Asking[] = [];
 
+  /** The versions that the latest tasks have told, which a new socket lacks. */
+  private readonly seen: string[] = [];
+
   constructor(
     private readonly options: ConnectionOptions,
     private readonly events: Events,
@@ -210,7 +215,8 @@ export class Connection {
     this.subject = subject;
     this.askedAtMs = performance.now();
     this.unanswered.push(new Asking());
-    socket.send(own({ op: "hello", token, heartbeat: HEARTBEAT_ID, finalDoubts: true }));
+    const seen = this.seen.join(",") || undefined;
+    socket.send(own({ op: "hello", token, heartbeat: HEARTBEAT_ID, finalDoubts: true, seen }));
   }
 
   private async token(): Promise<string | undefined> {
@@ -218,8 +224,14 @@ export class Connection {
     return typeof token === "function" ? token() : token;
   }
 
+  private noteSeen(token: string): void {
+    this.seen.push(token);
+    while (this.seen.join(",").length > MOST_SEEN_CHARS) this.seen.shift();
+  }
+
   private receive(node: string, reply: Reply): void {
     this.heard();
+    if (reply.seen) this.noteSeen(reply.seen);
     if (reply.id === HEARTBEAT_ID) {
       this.stopping ||= reply.stopping === true;
       this.failures = 0;

@@ -20,6 +20,8 @@ export interface Reply {
   stopping?: boolean;
   /** For a query that threw: whether its view had tentative updates. */
   tentative?: boolean;
+  /** At the end of a task: the versions to which it brought multi-instance actors. */
+  seen?: string;
   mark?: string;
   region?: string;
   regionId?: number;

@@ -382,6 +382,26 @@ describe("against scripted nodes", { timeout: 60_000 }, () => {
     assert.equal(JSON.parse(next.requests[0]!).minVersion, 7);
   });
 
+  test("and what tasks have seen of other actors, however they ended", async (t) => {
+    const script = new Script(t);
+    const log = script.client.actor(SingleLog, "k");
+    const ends = ['"status":"confirmed","result":1,"version":1,"seen":"a"', '"status":"rejected","reason":"no","seen":"b"'];
+    for (const end of ends) {
+      const ended = log.append("x").catch(() => 0);
+      const socket = await script.asked();
+      socket.answer(end);
+      socket.emit("close");
+      await ended;
+    }
+
+    const entries = log.entries();
+    const next = await script.asked();
+    next.answer('"status":"confirmed","result":[],"version":1');
+    await entries;
+
+    assert.equal(next.seen, "a,b");
+  });
+
   test("a value that takes longer to arrive than silence is borne does arrive", async (t) => {
     const script = new Script(t, { silenceMs: 20 });
     let arrived = false;

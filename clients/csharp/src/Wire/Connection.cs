@@ -43,6 +43,7 @@ namespace Tern.Wire
         private readonly TernOptions _options;
         private readonly IPlatform _platform;
         private readonly CallbackQueue _callbacks;
+        private readonly SeenByTasks _seen = new();
         private readonly IConnectionListener _listener;
         private readonly Uri[] _addresses;
         private RegionTime _time = new();
@@ -150,6 +151,7 @@ namespace Tern.Wire
             {
                 RefreshTime();
                 TestPatience();
+                _seen.Hear(reply);
                 _listener.Received(reply);
             }
         }
@@ -273,7 +275,7 @@ namespace Tern.Wire
             JsonWriter frame = new JsonWriter().Member("op", op).Member("token", token).Member("heartbeat", op == "hello" ? HeartbeatId : null);
             if (op == "hello")
             {
-                frame.Name("finalDoubts").WriteRaw("true");
+                frame.Member("seen", _seen.Text).Name("finalDoubts").WriteRaw("true");
             }
 
             _socket?.Send(Frame(OwnId, frame.ToString()));

@@ -40,6 +40,9 @@ namespace Tern.Wire
         /// <summary>In a heartbeat: the node will close the socket once its open calls are answered.</summary>
         public bool NodeIsStopping { get; private set; }
 
+        /// <summary>At the end of a task: the versions to which it brought multi-instance actors.</summary>
+        public string? Seen { get; private set; }
+
         public string? Mark { get; private set; }
         public string? Region { get; private set; }
         public long RegionId { get; private set; }
@@ -105,6 +108,7 @@ namespace Tern.Wire
                 case "stopping": NodeIsStopping = json.ReadBoolean(); break;
                 case "tentative": ThrewOnTentative = json.ReadBoolean(); break;
                 case "mark": Mark = json.ReadString(); break;
+                case "seen": Seen = json.ReadString(); break;
                 case "region": Region = json.ReadString(); break;
                 case "regionId": RegionId = json.ReadInt64(); break;
                 case "protocol": Protocol = json.ReadInt64(); break;

@@ -101,6 +101,7 @@ internal sealed class ScriptedSocket : ISocket
     public List<JsonNode> Requests { get; } = [];
     public bool Closed { get; private set; }
     public int Pings { get; private set; }
+    public string? Seen { get; private set; }
 
     /// <summary>One member of each request.</summary>
     public List<JsonNode?> All(string name) => Requests.Select(it => it[name]).ToList();
@@ -108,6 +109,7 @@ internal sealed class ScriptedSocket : ISocket
     public void Send(string text)
     {
         JsonNode frame = JsonNode.Parse(text)!;
+        Seen ??= (string?)frame["seen"];
         var greeting = new { id = 0, status = "ok", region = Region, regionId = Region.Length, timeMs = _script.TimeMs, protocol = _script.Protocol, expiresInMs = _script.ExpiresInMs };
         switch ((string?)frame["op"])
         {

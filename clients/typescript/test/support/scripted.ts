@@ -20,8 +20,12 @@ export class ScriptedSocket {
     this.listeners.set(type, listener);
   }
 
+  /** What its greeting said that tasks had seen. */
+  seen?: string;
+
   send(text: string): void {
-    const { op } = JSON.parse(text);
+    const { op, seen } = JSON.parse(text);
+    this.seen ??= seen;
     if (op === "hello") this.greet();
     else if (op === "ping") this.pings++;
     else this.requests.push(text);

@@ -61,8 +61,7 @@ public final class AnswerCodec {
         writeResult(it.result(), out);
         out.writeVarLong(it.staleMs());
         if (!shared.isEmpty()) {
-          out.writeVarLong(shared.size());
-          shared.forEach((actor, version) -> out.writeLong(actor).writeVarLong(version));
+          writeVersions(shared, out);
         }
       }
       case Answer.Tentative it -> {
@@ -74,7 +73,8 @@ public final class AnswerCodec {
         }
         out.writeVarLong(it.epoch()).writeVarLong(it.position()).writeVarLong(it.staleMs());
       }
-      case Answer.Rejected it -> out.writeByte(2).writeString(it.reason()).writeBoolean(it.lost());
+      case Answer.Rejected it when !it.sharedVersions().isEmpty() -> writeVersions(it.sharedVersions(), out.writeByte(8).writeString(it.reason()).writeBoolean(it.lost()));
+case Answer.Rejected it -> out.writeByte(2).writeString(it.reason()).writeBoolean(it.lost());
       case Answer.Refused it ->
           out.writeByte(3).writeByte(it.cause().ordinal()).writeString(it.reason());
       case Answer.InDoubt it -> out.writeByte(4).writeString(it.reason());
@@ -128,7 +128,8 @@ public final class AnswerCodec {
       case 7 ->
           new Answer.Confirmed(
               in.readVarLong(), readResult(in), in.readVarLong(), readVersions(in));
-      default -> throw new Malformed("unknown kind of answer");
+      case 8 -> new Answer.Rejected(in.readString(), in.readBoolean(), null, readVersions(in));
+default -> throw new Malformed("unknown kind of answer");
     };
   }
 
@@ -142,7 +143,21 @@ public final class AnswerCodec {
     };
   }
 
-  private static Map<Long, Long> readVersions(Input in) {
+  /** What the end of a task tells of the multi-instance actors that it updated, by their digests. */
+  public static Map<Long, Long> sharedVersionsOf(Answer answer) {
+    return switch (answer) {
+      case Answer.Confirmed it -> it.sharedVersions();
+      case Answer.Rejected it -> it.sharedVersions();
+      default -> Map.of();
+    };
+  }
+
+  public static void writeVersions(Map<Long, Long> versions, Output out) {
+    out.writeVarLong(versions.size());
+    versions.forEach((actor, version) -> out.writeLong(actor).writeVarLong(version));
+  }
+
+  public static Map<Long, Long> readVersions(Input in) {
     Map<Long, Long> versions = new TreeMap<>();
     for (int left = in.readCount(); left > 0; left--) {
       versions.put(in.readLong(), in.readVarLong());

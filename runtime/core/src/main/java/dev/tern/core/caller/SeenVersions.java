@@ -1,5 +1,6 @@
 package dev.tern.core.caller;
 
+import java.util.Map;
 import dev.tern.api.View;
 import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.Answer;
@@ -57,15 +58,22 @@ final class SeenVersions {
   Consumer<Answer> observingTask(Topology now, Consumer<Answer> listener) {
     follow(now);
     return answer -> {
-      if (answer instanceof Answer.Confirmed it && isOfSamePast(now)) {
-        it.sharedVersions()
-            .forEach((actor, version) -> toldByTasks.merge(actor, version, Math::max));
-        while (toldByTasks.size() > mostActors) {
-          toldByTasks.pollFirstEntry();
-        }
-      }
-      listener.accept(answer);
+      if (isOfSamePast(now)) { note(AnswerCodec.sharedVersionsOf(answer)); }
+listener.accept(answer);
     };
+  }
+
+  /** Takes what tasks have told the same client over an earlier socket. */
+  void learn(Topology now, Map<Long, Long> versions) {
+    follow(now);
+    note(versions);
+  }
+
+  private void note(Map<Long, Long> versions) {
+    versions.forEach((actor, version) -> toldByTasks.merge(actor, version, Math::max));
+    while (toldByTasks.size() > mostActors) {
+      toldByTasks.pollFirstEntry();
+    }
   }
 
   private boolean isOfSamePast(Topology other) {

@@ -1,5 +1,6 @@
 package dev.tern.core.caller;
 
+import dev.tern.core.directory.Topology;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
@@ -78,6 +79,9 @@ public final class UpdateStream {
       positionOf(request);
     }
   }
+
+  /** Takes the versions, by the actors' digests, that tasks told its client over an earlier socket. */
+  public void learn(Topology now, Map<Long, Long> versions) { seen.learn(now, versions); }
 
   /** The number by which copies know the stream. */
   public long id() {

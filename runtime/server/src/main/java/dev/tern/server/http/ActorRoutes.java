@@ -1,5 +1,7 @@
 package dev.tern.server.http;
 
+import dev.tern.core.ActorId;
+import dev.tern.core.directory.Topology;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tern.api.View;
 import dev.tern.api.spi.ActorMethod;
@@ -34,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 /** The paths that an application uses: calls, receipts and minted keys. */
 final class ActorRoutes {
   private static final List<String> PARAMETERS =
-      List.of("wait", "view", "ifVersion", "minVersion", "move");
+      List.of("wait", "view", "ifVersion", "minVersion", SeenTokens.FIELD, "move");
   private static final List<String> WAITS = List.of("confirmed", "tentative");
   private static final List<String> VIEWS = List.of("tentative", "confirmed", "latest");
   private static final List<String> MOVES = List.of("no", "here");
@@ -82,8 +84,8 @@ final class ActorRoutes {
             pass, request, dates.isEmpty() ? null : String.join(",", dates), BadRequest::malformed);
     ActorMethod method = request.method();
     boolean awaitVerdict = target.choice("wait", WAITS).equals("confirmed");
-    Consumer<Answer> listener = answer -> respond.accept(AnswerJson.of(method, answer));
-    long leastVersion = leastVersion(target, method);
+    Topology topology = gateway.routes().topology(); Consumer<Answer> listener = answer -> respond.accept(AnswerJson.of(method, answer, topology));
+    long leastVersion = leastVersion(target, request);
     if (leastVersion > 0) {
       callerFor(pass, body.length).query(request, leastVersion, listener);
     } else {
@@ -175,16 +177,25 @@ final class ActorRoutes {
   }
 
   /** The version that a target says its caller has been told, or 0. */
-  static long leastVersion(RequestTarget target, ActorMethod method) {
-    if (!(target.parameters().get("minVersion") instanceof String least)) {
-      return 0;
+  long leastVersion(RequestTarget target, Request request) {
+    long least = 0;
+    if (ofQuery("minVersion", target, request) instanceof String given) {
+      least = version("minVersion", given);
     }
-    if (method.kind() != ActorMethod.Kind.QUERY) {
+    if (ofQuery(SeenTokens.FIELD, target, request) instanceof String tokens) {
+      long actor = ActorId.of(request.method().type().id(), request.key()).digest();
+      least = Math.max(least, SeenTokens.parse(tokens, gateway.routes().topology()).getOrDefault(actor, 0L));
+    }
+    return least;
+  }
+
+  private static @Nullable String ofQuery(String parameter, RequestTarget target, Request request) {
+    String value = target.parameters().get(parameter);
+    if (value != null && request.method().kind() != ActorMethod.Kind.QUERY) {
       throw BadRequest.malformed(
-          method.name()
-              + " is not a query; generate the client's types again, or leave minVersion out");
+          "%s is not a query; generate the client's types again, or leave %s out".formatted(request.method().name(), parameter));
     }
-    return version("minVersion", least);
+    return value;
   }
 
   /** {@code /v1/receipts/{receipt}} */

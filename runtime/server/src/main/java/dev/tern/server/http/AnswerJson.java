@@ -1,5 +1,6 @@
 package dev.tern.server.http;
 
+import dev.tern.core.directory.Topology;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.Answer;
@@ -22,17 +23,20 @@ final class AnswerJson {
   private AnswerJson() {}
 
   static Response of(ActorMethod method, Answer answer) {
-    return of(method, answer, false);
+    return of(method, answer, false, null); }
+
+  /** For a call, which may be of a task. */
+  static Response of(ActorMethod method, Answer answer, Topology whenCalled) {
+    return of(method, answer, false, SeenTokens.of(answer, whenCalled));
   }
 
   /** A socket's updates have an order, so its tentative answers also say where their view ends. */
-  static Response placed(ActorMethod method, Answer answer) {
-    return of(method, answer, true);
+  static Response placed(ActorMethod method, Answer answer, Topology whenCalled) { return of(method, answer, true, SeenTokens.of(answer, whenCalled));
   }
 
-  private static Response of(ActorMethod method, Answer answer, boolean placed) {
+  private static Response of(ActorMethod method, Answer answer, boolean placed, @Nullable String seen) {
     try {
-      return render(method, answer, placed);
+      return render(method, answer, placed, seen);
     } catch (Malformed | UncheckedIOException e) {
       if (method.kind() == ActorMethod.Kind.QUERY && JsonCalls.NULL_KEY.equals(e.getMessage())) {
         return Response.failure(400, "invalid", "the result has no JSON form: " + e.getMessage());
@@ -48,9 +52,9 @@ final class AnswerJson {
     }
   }
 
-  private static Response render(ActorMethod method, Answer answer, boolean placed) {
+  private static Response render(ActorMethod method, Answer answer, boolean placed, @Nullable String seen) {
     return switch (answer) {
-      case Answer.Confirmed it -> Response.json(200, json -> confirmed(method, it, json));
+      case Answer.Confirmed it -> Response.json(200, json -> { confirmed(method, it, json); seen(seen, json); });
       case Answer.Tentative it ->
           Response.json(
               method.kind() == ActorMethod.Kind.UPDATE ? 202 : 200,
@@ -61,7 +65,7 @@ final class AnswerJson {
                   json.writeNumberField("position", it.position());
                 }
               });
-      case Answer.Rejected it -> Response.json(409, json -> rejected(it, json));
+      case Answer.Rejected it -> Response.json(409, json -> { rejected(it, json); seen(seen, json); });
       case Answer.Refused it ->
           it.cause() == Answer.Cause.OVERLOADED
               ? Response.overloaded(it.reason())
@@ -133,6 +137,10 @@ final class AnswerJson {
     } else {
       JsonCalls.writeResult(method, result, json);
     }
+  }
+
+  private static void seen(@Nullable String token, JsonGenerator json) throws IOException {
+    if (token != null) { json.writeStringField(SeenTokens.FIELD, token); }
   }
 
   private static void version(long version, long staleMs, JsonGenerator json) throws IOException {

@@ -145,7 +145,7 @@ final class SocketSession {
     switch (op) {
       case "call" -> {
         Request asked = request(message);
-        long least = ActorRoutes.leastVersion(message.target(), asked.method());
+        long least = door.actors().leastVersion(message.target(), asked);
         stream.reserve(asked);
         boolean fresh = message.flag("fresh");
         Request request = dated(asked, message);
@@ -171,8 +171,8 @@ final class SocketSession {
         open(reply, reply::first, method, bytes, listener -> caller.follow(receipt, listener));
       }
       case "watch" -> {
-        if (message.fields().has("minVersion")) {
-          throw BadRequest.malformed("a watch resumes \"after\" a mark; leave minVersion out");
+        if (message.fields().has("minVersion") || message.fields().has(SeenTokens.FIELD)) {
+          throw BadRequest.malformed("a watch resumes \"after\" a mark; leave minVersion and seen out");
         }
         if (message.fields().hasNonNull("after")) {
           reads.refundResumption(bytes);
@@ -198,6 +198,10 @@ final class SocketSession {
     }
     OptionalLong heartbeatId = message.number("heartbeat");
     takesFinalDoubts = message.flag("finalDoubts");
+ if (message.textOrNull(SeenTokens.FIELD) instanceof String tokens) {
+   Topology topology = door.gateway().routes().topology();
+   stream.learn(topology, SeenTokens.parse(tokens, topology));
+ }
     check(id, message.textOrNull("token"), it -> welcome(id, it, heartbeatId));
   }
 
@@ -335,7 +339,7 @@ final class SocketSession {
       return;
     }
     openCalls++;
-    unanswered++;
+    unanswered++; Topology topology = door.gateway().routes().topology();
     start.accept(
         answer -> {
           boolean isFirst = heldBytes[0] > 0;
@@ -347,7 +351,7 @@ final class SocketSession {
             reply.givenUp = reply.answered;
             first.accept(
                 takesFinalDoubts || !answer.equals(UpdateReceipt.EXPIRED)
-                    ? AnswerJson.placed(method, answer)
+                    ? AnswerJson.placed(method, answer, topology)
                     : BadRequest.of(UpdateReceipt.EXPIRED).response());
             if (--unanswered == 0 && whenAnswered != null) {
               whenAnswered.run();

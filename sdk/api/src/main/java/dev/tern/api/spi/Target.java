@@ -184,7 +184,7 @@ public record Target(
   /** What a caller is thrown for an answer that has no result. */
   public static RuntimeException failureOf(Answer answer) {
     return switch (answer) {
-      case Answer.Rejected(String reason, boolean lost, _) ->
+      case Answer.Rejected(String reason, boolean lost, _, _) ->
           lost ? new Lost(reason) : new Rejected(reason);
       case Answer.Refused it when it.equals(TIMED_OUT) -> new TimedOut(it.reason());
       case Answer.Refused(Answer.Cause cause, String reason) -> new Refused(cause, reason);
