@@ -1,5 +1,6 @@
 package dev.tern.server.http;
 
+import dev.tern.lanternfall.probe.MultiLogType;
 import dev.tern.core.ActorId;
 import java.util.Map;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
