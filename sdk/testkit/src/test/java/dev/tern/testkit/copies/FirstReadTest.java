@@ -66,7 +66,7 @@ final class FirstReadTest {
     SimClient client = wide.connect(CallerSettings.defaults());
     world.runForMs(2000);
     publishEach(client, "wide");
-    wide.nodes().getFirst().crash();
+    wide.nodes().getFirst().process().pause(10_000);
 
     assertNoneIsEmpty(readEach("wide", View.TENTATIVE));
   }

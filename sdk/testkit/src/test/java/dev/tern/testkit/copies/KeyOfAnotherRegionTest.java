@@ -69,20 +69,22 @@ final class KeyOfAnotherRegionTest {
     assertThat(ticks(ticker.client, KEY)).isOne();
   }
 
-  /** The state that has the key comes while the repeat still awaits its verdict. */
+  /** The state that has the key comes while the repeat still waits behind a backlog. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void andAsAPartitionHeals(boolean sequencerRestarts) {
     SimLinks.Cut partition = part();
+    for (int i = 0; i < 8; i++) {
+      ticker.call(ticker.client, TickerRef.Requests.tick(KEY, 0, new byte[300_000]));
+    }
     send(ticker.client, keyed);
     send(ticker.farClient, keyed);
     if (sequencerRestarts) {
       restart(far);
     }
-    far.store().slowDown(300);
     ticker.cluster.links().remove(partition);
 
-    assertOneTickIsShownFor(5000, KEY);
+    assertThat(ticksShownFor(5000, KEY)).containsOnly(9L);
   }
 
   @ParameterizedTest
@@ -92,7 +94,7 @@ final class KeyOfAnotherRegionTest {
     world.runForMs(gapMs);
     ticker.call(ticker.client, keyed);
 
-    assertOneTickIsShownFor(1000, KEY);
+    assertThat(ticksShownFor(1000, KEY)).containsOnly(1L);
   }
 
   @ParameterizedTest
@@ -109,7 +111,7 @@ final class KeyOfAnotherRegionTest {
     assertThat(ticker.call(ticker.client, first)).first().isInstanceOf(Answer.Tentative.class);
     part();
 
-    assertOneTickIsShownFor(1000, "cold");
+    assertThat(ticksShownFor(1000, "cold")).containsOnly(1L);
   }
 
   @Test
@@ -142,13 +144,13 @@ final class KeyOfAnotherRegionTest {
     assertThat(storedPages(ticker.near)).isZero();
   }
 
-  private void assertOneTickIsShownFor(long ms, String actor) {
+  private List<Long> ticksShownFor(long ms, String actor) {
     List<Answer> views = new ArrayList<>();
     for (long left = ms; left > 0; left -= 5) {
       ticker.client.caller().callOnce(TickerRef.Requests.ticks(actor), false, views::add);
       world.runForMs(5);
     }
-    assertThat(views).extracting(TickerCluster::valueOf).containsOnly(1L);
+    return views.stream().map(TickerCluster::valueOf).toList();
   }
 
   private static int storedPages(SimRegion region) {
