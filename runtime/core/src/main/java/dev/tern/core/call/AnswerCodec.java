@@ -73,8 +73,11 @@ public final class AnswerCodec {
         }
         out.writeVarLong(it.epoch()).writeVarLong(it.position()).writeVarLong(it.staleMs());
       }
-      case Answer.Rejected it when !it.sharedVersions().isEmpty() -> writeVersions(it.sharedVersions(), out.writeByte(8).writeString(it.reason()).writeBoolean(it.lost()));
-case Answer.Rejected it -> out.writeByte(2).writeString(it.reason()).writeBoolean(it.lost());
+      case Answer.Rejected it when !it.sharedVersions().isEmpty() ->
+          writeVersions(
+              it.sharedVersions(),
+              out.writeByte(8).writeString(it.reason()).writeBoolean(it.lost()));
+      case Answer.Rejected it -> out.writeByte(2).writeString(it.reason()).writeBoolean(it.lost());
       case Answer.Refused it ->
           out.writeByte(3).writeByte(it.cause().ordinal()).writeString(it.reason());
       case Answer.InDoubt it -> out.writeByte(4).writeString(it.reason());
@@ -129,7 +132,7 @@ case Answer.Rejected it -> out.writeByte(2).writeString(it.reason()).writeBoolea
           new Answer.Confirmed(
               in.readVarLong(), readResult(in), in.readVarLong(), readVersions(in));
       case 8 -> new Answer.Rejected(in.readString(), in.readBoolean(), null, readVersions(in));
-default -> throw new Malformed("unknown kind of answer");
+      default -> throw new Malformed("unknown kind of answer");
     };
   }
 
@@ -143,7 +146,9 @@ default -> throw new Malformed("unknown kind of answer");
     };
   }
 
-  /** What the end of a task tells of the multi-instance actors that it updated, by their digests. */
+  /**
+   * What the end of a task tells of the multi-instance actors that it updated, by their digests.
+   */
   public static Map<Long, Long> sharedVersionsOf(Answer answer) {
     return switch (answer) {
       case Answer.Confirmed it -> it.sharedVersions();

@@ -1,6 +1,5 @@
 package dev.tern.core.caller;
 
-import java.util.Map;
 import dev.tern.api.View;
 import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.Answer;
@@ -9,6 +8,7 @@ import dev.tern.core.ActorId;
 import dev.tern.core.call.AnswerCodec;
 import dev.tern.core.directory.Topology;
 import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /**
@@ -58,8 +58,10 @@ final class SeenVersions {
   Consumer<Answer> observingTask(Topology now, Consumer<Answer> listener) {
     follow(now);
     return answer -> {
-      if (isOfSamePast(now)) { note(AnswerCodec.sharedVersionsOf(answer)); }
-listener.accept(answer);
+      if (isOfSamePast(now)) {
+        note(AnswerCodec.sharedVersionsOf(answer));
+      }
+      listener.accept(answer);
     };
   }
 

@@ -1,10 +1,10 @@
 package dev.tern.core.caller;
 
-import dev.tern.core.directory.Topology;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
 import dev.tern.core.call.StreamPosition;
+import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Loop;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -80,8 +80,12 @@ public final class UpdateStream {
     }
   }
 
-  /** Takes the versions, by the actors' digests, that tasks told its client over an earlier socket. */
-  public void learn(Topology now, Map<Long, Long> versions) { seen.learn(now, versions); }
+  /**
+   * Takes the versions, by the actors' digests, that tasks told its client over an earlier socket.
+   */
+  public void learn(Topology now, Map<Long, Long> versions) {
+    seen.learn(now, versions);
+  }
 
   /** The number by which copies know the stream. */
   public long id() {

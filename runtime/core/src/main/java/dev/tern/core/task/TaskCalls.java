@@ -12,6 +12,7 @@ import dev.tern.api.spi.codec.Shape;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
 import dev.tern.core.Limits;
+import dev.tern.core.call.AnswerCodec;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.caller.Caller;
 import dev.tern.core.port.Loop;
@@ -63,6 +64,9 @@ final class TaskCalls {
   private long fingerprint;
   private @Nullable RandomGenerator random;
 
+  /** Whether the task's own actor is multi-instance. */
+  private final boolean isShared;
+
   /** The highest version of the task's own actor that it has seen. */
   private long version;
 
@@ -86,6 +90,7 @@ final class TaskCalls {
     this.log = log;
     this.call = attempt.call();
     this.callerName = attempt.caller();
+    this.isShared = attempt.method().type().instances() == Instances.MULTI;
     this.onCall = onCall;
     // A run whose updates would have other ids must not go on from this one's log.
     this.fingerprint = log.hasDoubtfulNumber() ? 2 : 0;
@@ -131,9 +136,21 @@ final class TaskCalls {
     return !numbers.hasGap() && (piecesOfWork < 2 || !numbers.wereReordered());
   }
 
-  /** The outcome of a task whose code has returned this. */
-  Answer.Confirmed confirmation(byte @Nullable [] result) {
-    return new Answer.Confirmed(version, result, 0, new TreeMap<>(sharedVersions));
+  /**
+   * A task's outcome, with the versions to which it has brought its actors. Call this at its end,
+   * since updates that the code did not await count too.
+   */
+  Answer withVersions(Answer outcome) {
+    Map<Long, Long> versions = new TreeMap<>(sharedVersions);
+    if (outcome instanceof Answer.Confirmed it) {
+      return new Answer.Confirmed(version, it.result(), 0, versions);
+    }
+    if (isShared && version > 0) {
+      versions.merge(call.actor().digest(), version, Math::max);
+    }
+    return outcome instanceof Answer.Rejected it
+        ? new Answer.Rejected(it.reason(), it.lost(), null, versions)
+        : outcome;
   }
 
   private void noteVersions(ActorId callee, ActorMethod method, Answer.Confirmed answer) {
@@ -143,7 +160,6 @@ final class TaskCalls {
         && method.kind() != ActorMethod.Kind.QUERY) {
       noteShared(callee.digest(), answer.version());
     }
-    answer.sharedVersions().forEach(this::noteShared);
   }
 
   private void noteShared(long actor, long itsVersion) {
@@ -189,6 +205,7 @@ final class TaskCalls {
           if (answer instanceof Answer.Confirmed it) {
             noteVersions(callee, request.method(), it);
           }
+          AnswerCodec.sharedVersionsOf(answer).forEach(this::noteShared);
           listener.accept(answer);
         };
     Output content = new Output(request.arguments().length + 128).writeBytes(callee.bytes());

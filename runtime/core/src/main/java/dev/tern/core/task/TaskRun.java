@@ -394,7 +394,7 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run, TimeLimits.Run {
       return;
     }
     if (thrown == null) {
-      phase = new Returned(TaskFailures.unlessTooLarge(code.confirmation(value)));
+      phase = new Returned(TaskFailures.unlessTooLarge(new Answer.Confirmed(0, value)));
     } else if (thrown instanceof RunStopped stop) {
       stopped(stop);
     } else if (MemoryErrors.within(thrown) != null) {
@@ -446,7 +446,7 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run, TimeLimits.Run {
         }
       }
       case Returned(Answer outcome) when nextStep.calls().isEmpty() && !awaitsUpdate() ->
-          finish(outcome);
+          finish(code.withVersions(outcome));
       case Running _, Returned _ -> {
         if (nextStep.isDue()) {
           logStep();

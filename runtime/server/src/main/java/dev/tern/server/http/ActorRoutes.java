@@ -1,7 +1,5 @@
 package dev.tern.server.http;
 
-import dev.tern.core.ActorId;
-import dev.tern.core.directory.Topology;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tern.api.View;
 import dev.tern.api.spi.ActorMethod;
@@ -11,6 +9,7 @@ import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Request;
 import dev.tern.api.spi.Trace;
 import dev.tern.api.spi.Utf8;
+import dev.tern.core.ActorId;
 import dev.tern.core.Limits;
 import dev.tern.core.NumberedKey;
 import dev.tern.core.access.AccessPolicy;
@@ -18,6 +17,7 @@ import dev.tern.core.access.GuardedCaller;
 import dev.tern.core.access.RenamedKeys;
 import dev.tern.core.access.VerifiedToken;
 import dev.tern.core.call.UpdateReceipt;
+import dev.tern.core.directory.Topology;
 import dev.tern.core.schema.Catalog;
 import dev.tern.server.json.JsonCalls;
 import dev.tern.server.json.OpenApi;
@@ -84,7 +84,8 @@ final class ActorRoutes {
             pass, request, dates.isEmpty() ? null : String.join(",", dates), BadRequest::malformed);
     ActorMethod method = request.method();
     boolean awaitVerdict = target.choice("wait", WAITS).equals("confirmed");
-    Topology topology = gateway.routes().topology(); Consumer<Answer> listener = answer -> respond.accept(AnswerJson.of(method, answer, topology));
+    Topology topology = gateway.routes().topology();
+    Consumer<Answer> listener = answer -> respond.accept(AnswerJson.of(method, answer, topology));
     long leastVersion = leastVersion(target, request);
     if (leastVersion > 0) {
       callerFor(pass, body.length).query(request, leastVersion, listener);
@@ -184,7 +185,9 @@ final class ActorRoutes {
     }
     if (ofQuery(SeenTokens.FIELD, target, request) instanceof String tokens) {
       long actor = ActorId.of(request.method().type().id(), request.key()).digest();
-      least = Math.max(least, SeenTokens.parse(tokens, gateway.routes().topology()).getOrDefault(actor, 0L));
+      least =
+          Math.max(
+              least, SeenTokens.parse(tokens, gateway.routes().topology()).getOrDefault(actor, 0L));
     }
     return least;
   }
@@ -193,7 +196,8 @@ final class ActorRoutes {
     String value = target.parameters().get(parameter);
     if (value != null && request.method().kind() != ActorMethod.Kind.QUERY) {
       throw BadRequest.malformed(
-          "%s is not a query; generate the client's types again, or leave %s out".formatted(request.method().name(), parameter));
+          "%s is not a query; generate the client's types again, or leave %s out"
+              .formatted(request.method().name(), parameter));
     }
     return value;
   }

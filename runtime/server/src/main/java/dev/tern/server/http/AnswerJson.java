@@ -1,6 +1,5 @@
 package dev.tern.server.http;
 
-import dev.tern.core.directory.Topology;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.Answer;
@@ -9,6 +8,7 @@ import dev.tern.api.spi.codec.Shape;
 import dev.tern.core.AbsentUpdate;
 import dev.tern.core.call.CallDates;
 import dev.tern.core.call.UpdateReceipt;
+import dev.tern.core.directory.Topology;
 import dev.tern.server.json.JsonCalls;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -23,7 +23,8 @@ final class AnswerJson {
   private AnswerJson() {}
 
   static Response of(ActorMethod method, Answer answer) {
-    return of(method, answer, false, null); }
+    return of(method, answer, false, null);
+  }
 
   /** For a call, which may be of a task. */
   static Response of(ActorMethod method, Answer answer, Topology whenCalled) {
@@ -31,10 +32,12 @@ final class AnswerJson {
   }
 
   /** A socket's updates have an order, so its tentative answers also say where their view ends. */
-  static Response placed(ActorMethod method, Answer answer, Topology whenCalled) { return of(method, answer, true, SeenTokens.of(answer, whenCalled));
+  static Response placed(ActorMethod method, Answer answer, Topology whenCalled) {
+    return of(method, answer, true, SeenTokens.of(answer, whenCalled));
   }
 
-  private static Response of(ActorMethod method, Answer answer, boolean placed, @Nullable String seen) {
+  private static Response of(
+      ActorMethod method, Answer answer, boolean placed, @Nullable String seen) {
     try {
       return render(method, answer, placed, seen);
     } catch (Malformed | UncheckedIOException e) {
@@ -52,9 +55,16 @@ final class AnswerJson {
     }
   }
 
-  private static Response render(ActorMethod method, Answer answer, boolean placed, @Nullable String seen) {
+  private static Response render(
+      ActorMethod method, Answer answer, boolean placed, @Nullable String seen) {
     return switch (answer) {
-      case Answer.Confirmed it -> Response.json(200, json -> { confirmed(method, it, json); seen(seen, json); });
+      case Answer.Confirmed it ->
+          Response.json(
+              200,
+              json -> {
+                confirmed(method, it, json);
+                seen(seen, json);
+              });
       case Answer.Tentative it ->
           Response.json(
               method.kind() == ActorMethod.Kind.UPDATE ? 202 : 200,
@@ -65,7 +75,13 @@ final class AnswerJson {
                   json.writeNumberField("position", it.position());
                 }
               });
-      case Answer.Rejected it -> Response.json(409, json -> { rejected(it, json); seen(seen, json); });
+      case Answer.Rejected it ->
+          Response.json(
+              409,
+              json -> {
+                rejected(it, json);
+                seen(seen, json);
+              });
       case Answer.Refused it ->
           it.cause() == Answer.Cause.OVERLOADED
               ? Response.overloaded(it.reason())
@@ -140,7 +156,9 @@ final class AnswerJson {
   }
 
   private static void seen(@Nullable String token, JsonGenerator json) throws IOException {
-    if (token != null) { json.writeStringField(SeenTokens.FIELD, token); }
+    if (token != null) {
+      json.writeStringField(SeenTokens.FIELD, token);
+    }
   }
 
   private static void version(long version, long staleMs, JsonGenerator json) throws IOException {

@@ -172,7 +172,8 @@ final class SocketSession {
       }
       case "watch" -> {
         if (message.fields().has("minVersion") || message.fields().has(SeenTokens.FIELD)) {
-          throw BadRequest.malformed("a watch resumes \"after\" a mark; leave minVersion and seen out");
+          throw BadRequest.malformed(
+              "a watch resumes \"after\" a mark; leave minVersion and seen out");
         }
         if (message.fields().hasNonNull("after")) {
           reads.refundResumption(bytes);
@@ -198,10 +199,10 @@ final class SocketSession {
     }
     OptionalLong heartbeatId = message.number("heartbeat");
     takesFinalDoubts = message.flag("finalDoubts");
- if (message.textOrNull(SeenTokens.FIELD) instanceof String tokens) {
-   Topology topology = door.gateway().routes().topology();
-   stream.learn(topology, SeenTokens.parse(tokens, topology));
- }
+    if (message.textOrNull(SeenTokens.FIELD) instanceof String tokens) {
+      Topology topology = door.gateway().routes().topology();
+      stream.learn(topology, SeenTokens.parse(tokens, topology));
+    }
     check(id, message.textOrNull("token"), it -> welcome(id, it, heartbeatId));
   }
 
@@ -339,7 +340,8 @@ final class SocketSession {
       return;
     }
     openCalls++;
-    unanswered++; Topology topology = door.gateway().routes().topology();
+    unanswered++;
+    Topology topology = door.gateway().routes().topology();
     start.accept(
         answer -> {
           boolean isFirst = heldBytes[0] > 0;

@@ -77,7 +77,8 @@ public final class OpenApi {
       names.add("ifVersion");
     }
     if (kind == Kind.QUERY && multi) {
-      names.add("minVersion"); names.add("seen");
+      names.add("minVersion");
+      names.add("seen");
     }
     if (kind != Kind.TASK) {
       names.add(!multi ? "move" : kind == Kind.QUERY ? "view" : "wait");

@@ -1,16 +1,15 @@
 package dev.tern.server.http;
 
-import dev.tern.lanternfall.probe.MultiLogType;
-import dev.tern.core.ActorId;
-import java.util.Map;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
+import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
 import dev.tern.core.call.CallMessage;
+import dev.tern.lanternfall.probe.MultiLogType;
 import dev.tern.server.Loopback;
 import dev.tern.server.Loopback.Reply;
 import java.io.ByteArrayInputStream;
@@ -19,6 +18,7 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
@@ -291,8 +291,12 @@ class HttpServerTest {
   @ValueSource(booleans = {false, true})
   void whatATaskHasSeenKeepsALaterViewFromBeingOlder(boolean rejected) throws Exception {
     Map<Long, Long> versions = Map.of(ActorId.of(MultiLogType.INSTANCE.id(), "k").digest(), 5L);
-    node.answer = rejected ? new Answer.Rejected("no", false, null, versions) : new Answer.Confirmed(1, null, 0, versions);
-    String told = overASocket("{'id':1,'op':'call','actor':'SingleLog','key':'s','method':'entries'}");
+    node.answer =
+        rejected
+            ? new Answer.Rejected("no", false, null, versions)
+            : new Answer.Confirmed(1, null, 0, versions);
+    String told =
+        overASocket("{'id':1,'op':'call','actor':'SingleLog','key':'s','method':'entries'}");
     String seen = told.replaceFirst("(?s).*\"seen\":\"([^\"]+)\".*", "$1");
     assertThat(post("/v1/actors/SingleLog/s/entries", "[]").text()).contains(seen);
     node.answer = new Answer.Confirmed(4, null, 5000);
@@ -302,17 +306,22 @@ class HttpServerTest {
     post("/v1/actors/MultiLog/k/entries?view=confirmed&seen=" + seen + "," + seen, "[]");
     try (Socket socket = send(Frames.KNOCK)) {
       readUntil(socket, "\r\n\r\n");
-      for (String message : List.of(
-          "{'id':0,'op':'hello','seen':'%s'}".formatted(seen),
-          "{'id':1,'op':'call','actor':'MultiLog','key':'k','method':'entries','view':'confirmed'}")) {
-        socket.getOutputStream().write(Frames.text(message.replace('\'', '"').getBytes(ISO_8859_1)));
+      for (String message :
+          List.of(
+              "{'id':0,'op':'hello','seen':'%s'}".formatted(seen),
+              "{'id':1,'op':'call','actor':'MultiLog','key':'k','method':'entries','view':'confirmed'}")) {
+        socket
+            .getOutputStream()
+            .write(Frames.text(message.replace('\'', '"').getBytes(ISO_8859_1)));
         readUntil(socket, "}");
       }
     }
 
-    assertThat(node.calls).map(CallMessage.Call::view)
+    assertThat(node.calls)
+        .map(CallMessage.Call::view)
         .containsExactly(View.CONFIRMED, View.CONFIRMED, View.LATEST, View.CONFIRMED, View.LATEST);
-    assertThat(post("/v1/actors/MultiLog/k/entries?seen=" + seen.substring(0, 8), "[]").outcome()).isEqualTo("400 invalid");
+    assertThat(post("/v1/actors/MultiLog/k/entries?seen=" + seen.substring(0, 8), "[]").outcome())
+        .isEqualTo("400 invalid");
   }
 
   @Test

@@ -58,8 +58,12 @@ public sealed interface Answer {
    * @param basis for a query of a multi-instance actor, the view on which it threw
    * @param sharedVersions for a task, as in {@link Confirmed}, and with that of its own actor
    */
-  record Rejected(String reason, boolean lost, @Nullable Basis basis, Map<Long, Long> sharedVersions) implements Answer {
-    public Rejected(String reason, boolean lost, @Nullable Basis basis) { this(reason, lost, basis, Map.of()); }
+  record Rejected(
+      String reason, boolean lost, @Nullable Basis basis, Map<Long, Long> sharedVersions)
+      implements Answer {
+    public Rejected(String reason, boolean lost, @Nullable Basis basis) {
+      this(reason, lost, basis, Map.of());
+    }
 
     public Rejected(String reason, boolean lost) {
       this(reason, lost, null);

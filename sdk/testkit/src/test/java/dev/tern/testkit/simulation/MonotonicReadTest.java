@@ -23,7 +23,6 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A caller is not shown less of a multi-instance actor than it has been told. */
 final class MonotonicReadTest {
@@ -96,11 +95,7 @@ final class MonotonicReadTest {
 
   @Test
   void andForWhatATaskHasTold() {
-    scenario.deploy(
-        new Catalog(
-            List.of(MultiProbeType.INSTANCE, WalletType.INSTANCE, SharedWalletType.INSTANCE),
-            List.of(),
-            Services.NONE.with(OutsideWorld.class, new OutsideWorld(world.random()))));
+    deployWallets();
     Request look = SharedWalletRef.Requests.postings("pool").withView(View.CONFIRMED);
     Request task =
         SharedWalletRef.Requests.work(
@@ -121,18 +116,31 @@ final class MonotonicReadTest {
   }
 
   @Test
-  @ExpectedToFail("W60")
   void evenIfTheTaskIsThenRejected() {
     assertPoolIsSeenAfterTaskWith(
         List.of(new Job.Branch(Job.Kind.COLLECT, "~57~nowhere", "")), Answer.Rejected.class);
   }
 
+  @Test
+  void andForWhatARejectedTaskHasDoneToItsOwnActor() {
+    deployWallets();
+    Request look = SharedWalletRef.Requests.postings("pool").withView(View.CONFIRMED);
+    Job.Branch post = new Job.Branch(Job.Kind.POOL, "", "");
+    Job.Branch fail = new Job.Branch(Job.Kind.COLLECT, "~57~nowhere", "");
+    Request first = SharedWalletRef.Requests.work("pool", new Job(1, "", List.of(post)));
+    scenario.settled(scenario.inEast, first.withIdempotencyKey("first"));
+    scenario.settled(scenario.inWest, look);
+    scenario.west.store().slowDown(800);
+
+    Request second = SharedWalletRef.Requests.work("pool", new Job(2, "", List.of(post, fail)));
+    assertThat(scenario.call(scenario.inWest, second.withIdempotencyKey("second")).getFirst())
+        .isInstanceOf(Answer.Rejected.class);
+
+    assertThat(version(scenario.call(scenario.inWest, look).getFirst())).isEqualTo(2);
+  }
+
   private void assertPoolIsSeenAfterTaskWith(List<Job.Branch> more, Class<?> outcome) {
-    scenario.deploy(
-        new Catalog(
-            List.of(MultiProbeType.INSTANCE, WalletType.INSTANCE, SharedWalletType.INSTANCE),
-            List.of(),
-            Services.NONE.with(OutsideWorld.class, new OutsideWorld(world.random()))));
+    deployWallets();
     Request look = SharedWalletRef.Requests.postings("pool").withView(View.CONFIRMED);
     Request task =
         WalletRef.Requests.work(
@@ -168,6 +176,14 @@ final class MonotonicReadTest {
             Answer.Confirmed.class, it -> assertThat(it.staleMs()).isPositive());
     assertThat(scenario.call(scenario.inWest, append(3)).getFirst())
         .isInstanceOf(Answer.Tentative.class);
+  }
+
+  private void deployWallets() {
+    scenario.deploy(
+        new Catalog(
+            List.of(MultiProbeType.INSTANCE, WalletType.INSTANCE, SharedWalletType.INSTANCE),
+            List.of(),
+            Services.NONE.with(OutsideWorld.class, new OutsideWorld(world.random()))));
   }
 
   private void cutOffAndRestartWest() {
