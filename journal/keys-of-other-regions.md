@@ -21,7 +21,7 @@ These were reasoned, and not built.
 ## The choice
 
 - **A push carries the keys since its base,** as a hash, a version and an age: about 13 bytes each. A region is not sent its own. A snapshot, or a push that catches up, carries all since the copy's last acknowledgement.
-- **A sequencer stores nothing more.** It holds the keys that some follower has not acknowledged (`RecentKeys`). For a new follower, or after a failover, it first reads them from its stored verdicts.
+- **A sequencer stores nothing more.** It holds the keys that some follower within reach has not acknowledged (`RecentKeys`). For a new follower, or after a cut or a failover, it first reads them from its stored verdicts.
   A number in its header, which sequencers did not use, says whether it has ever had such a key.
 - **A shard keeps one table for all its copies** (`ConfirmedKeys`), appended to a page in the store no later than the state. So a copy at rest takes a push without waking, and no header changes.
 - **A repeat is still journaled,** for only the sequencer has its result. A view skips it if its own prefix has reached the key's version. An update that was made over 20 minutes after the key's verdict is new.

@@ -16,4 +16,4 @@
 
 **Found by** The reviewers of `675720e5`.
 
-**Twice in a view** Such a region is sent the keys of its earlier life with its first state, [as any cold copy is](../keys-of-other-regions.md).
+**Twice in a view** Such a region is sent the actor's keys with its first state, [as any cold copy is](../keys-of-other-regions.md). `KeyOfAnotherRegionTest#andInARegionThatHasLeftAndJoinedAgain` holds that.

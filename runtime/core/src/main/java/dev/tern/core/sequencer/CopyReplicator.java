@@ -358,10 +358,11 @@ public final class CopyReplicator {
     }
   }
 
+  /** Those that a cut-off region lacks are read again when it is back, for a cut has no bound. */
   private void forgetKeysThrough(long confirmedVersion) {
     keys.forgetThrough(
         followers.stream()
-            .filter(it -> it.behind(confirmedVersion))
+            .filter(it -> it.behind(confirmedVersion) && shard.reaches(it.region))
             .mapToLong(it -> it.cachedVersion)
             .reduce(confirmedVersion, Math::min));
   }

@@ -16,8 +16,8 @@ import java.util.List;
 
 /**
  * The chosen keys that a sequencer has confirmed, for the copies that have yet to hear of them. It
- * holds those that some follower has not acknowledged, and reads earlier ones from the {@link
- * KeyVerdicts} in the store. An actor that has never had such a key costs no read.
+ * holds those that some follower within reach has not acknowledged, and reads earlier ones from the
+ * {@link KeyVerdicts} in the store. An actor that has never had such a key costs no read.
  */
 final class RecentKeys {
   /** A copy that lacks more is sent only the latest. */
@@ -68,7 +68,7 @@ final class RecentKeys {
     }
   }
 
-  /** Drops the keys up to a version, which the store and every follower have. */
+  /** Drops the keys up to a version, which the store has. */
   void forgetThrough(long version) {
     while (!reading && keys.peekFirst() instanceof Key oldest && oldest.version() <= version) {
       storedThrough = Math.max(storedThrough, keys.removeFirst().version());

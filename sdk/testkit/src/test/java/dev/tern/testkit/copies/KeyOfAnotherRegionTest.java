@@ -7,7 +7,10 @@ import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
 import dev.tern.core.NumberedKey;
+import dev.tern.core.caller.CallerSettings;
+import dev.tern.core.directory.Topology.Standing;
 import dev.tern.core.shard.StoreKeys;
+import dev.tern.testkit.cluster.RegionShape;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.cluster.SimRegion;
@@ -112,6 +115,25 @@ final class KeyOfAnotherRegionTest {
     part();
 
     assertThat(ticksShownFor(1000, "cold")).containsOnly(1L);
+  }
+
+  /** The keys have moved to the heir with their sequencer. */
+  @Test
+  void andInARegionThatHasLeftAndJoinedAgain() {
+    send(ticker.client, keyed);
+    far.nodes().getFirst().requestLeave("near");
+    assertThat(world.runUntil(() -> far.is(Standing.LEFT), MINUTE_MS)).isTrue();
+    far.destroy();
+    world.runForMs(3000);
+    SimRegion namesake = ticker.cluster.start(new RegionShape("far", 1, 1, 1, 1 << 30));
+    SimClient client = namesake.connect(CallerSettings.defaults());
+    world.runForMs(15_000);
+    assertThat(ticks(client, KEY)).isOne();
+    part();
+
+    assertThat(send(client, keyed)).hasExactlyElementsOfTypes(Answer.Tentative.class);
+
+    assertThat(ticks(client, KEY)).isOne();
   }
 
   @Test
