@@ -106,6 +106,18 @@ final class TaskAcrossBuildsTest {
         FIRST, "(?s)(static final.*)String label.*?;", "@Dropped(\"label\") $1", "the same calls");
   }
 
+  /** Earlier releases sorted such a view, as they did the copy that stands for it here. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soIsOneThatSendsAViewOfAnEnumMap(boolean ofFormat6) {
+    logIsOfFormat6 = ofFormat6;
+    String first =
+        FIRST.replace(
+            "List<Wrapping> w", "Set<Coin> kinds = Set.copyOf(coins.keySet()); List<Wrapping> w");
+
+    assertThat(endUnder(first, "Set.copyOf", "")).isInstanceOf(Answer.Confirmed.class);
+  }
+
   @Test
   void unlessItWouldPassOtherValues() {
     logIsOfFormat6 = true;
