@@ -33,7 +33,7 @@ public final class Activations<A extends Activation> {
   private final StoreKeys.Role role;
   private final Factory<A> factory;
   private final ActivationTable<A> active = new ActivationTable<>();
-  private final Map<ActorId, DormantCopy> dormant = new HashMap<>();
+  private final Map<ActorId, DormantActor> dormant = new HashMap<>();
   private final IdleActorIndex resting;
 
   /** The newest that is unconfirmed. Its actor's entry in the table is not read meanwhile. */
@@ -54,7 +54,7 @@ public final class Activations<A extends Activation> {
     if (activation == null) {
       activation = factory.create(this, type, actor);
       active.put(actor, activation);
-      if (!dormant.isEmpty() && dormant.remove(actor) instanceof DormantCopy it) {
+      if (!dormant.isEmpty() && dormant.remove(actor) instanceof DormantActor it) {
         it.end();
         activation.resumeLater();
       } else if (saveOf(actor) instanceof RestingSave<A> save && end(save)) {
@@ -148,7 +148,7 @@ public final class Activations<A extends Activation> {
 
   /** Whether a copy is dormant, and a message that will be repeated should leave it so. */
   public boolean staysDormant(ActorId actor) {
-    return dormant.get(actor) instanceof DormantCopy it
+    return dormant.get(actor) instanceof DormantActor it
         && (it.cutOff() || shard.host().copyMemory().refusalToLoad(true) != null);
   }
 
@@ -160,11 +160,11 @@ public final class Activations<A extends Activation> {
 
   /** Whether a dormant copy may have updates that await their verdicts. */
   public boolean anyDormantUpdates() {
-    return dormant.values().stream().anyMatch(DormantCopy::mayHaveUpdates);
+    return dormant.values().stream().anyMatch(DormantActor::mayHaveUpdates);
   }
 
   public boolean anyDormantCutOff() {
-    return dormant.values().stream().anyMatch(DormantCopy::cutOff);
+    return dormant.values().stream().anyMatch(DormantActor::cutOff);
   }
 
   public @Nullable A active(ActorId actor) {
@@ -206,7 +206,7 @@ public final class Activations<A extends Activation> {
   public void discard() {
     active.values().forEach(Activation::discard);
     active.clear();
-    dormant.values().forEach(DormantCopy::end);
+    dormant.values().forEach(DormantActor::end);
     dormant.clear();
     resting.clear();
   }
@@ -244,12 +244,18 @@ public final class Activations<A extends Activation> {
   /** Any image of it that rests may be an old one. It is replaced before it is next used. */
   void fallDormant(Activation activation, WakeConditions terms) {
     rest(activation, null);
-    shard.host().stats().add(HostStats.Event.COPY_FELL_DORMANT);
+    shard
+        .host()
+        .stats()
+        .add(
+            role == StoreKeys.Role.COPY
+                ? HostStats.Event.COPY_FELL_DORMANT
+                : HostStats.Event.SEQUENCER_FELL_DORMANT);
     addDormant(activation.type, activation.id, terms);
   }
 
   private void addDormant(ActorType<?> type, ActorId actor, WakeConditions terms) {
-    DormantCopy added = new DormantCopy(this, type, actor, terms);
+    DormantActor added = new DormantActor(this, type, actor, terms);
     Check.that(dormant.put(actor, added) == null, "a copy fell dormant twice");
     shard.host().copyMemory().add(added);
   }

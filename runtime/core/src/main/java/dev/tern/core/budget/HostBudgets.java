@@ -35,7 +35,8 @@ import dev.tern.core.Check;
  * @param waiting bounds the actors that letters and trades keep awake; beyond it they rest
  * @param retrying is the part of that into which they are woken again
  * @param awaitingStandby bounds the messages and answers that wait for the standby; beyond it they
- *     are dropped, as in a cut
+ *     are dropped, as in a cut. It alone does not yield to the others: it is mostly pushes, which
+ *     their sequencers count too, and must keep and repeat if they are dropped.
  * @param ownTails and {@code neighboursTails} bound the unsaved ends of journals; beyond them
  *     tentative answers wait for the store
  * @param shownStates bounds the states that were shown before they were saved
@@ -97,14 +98,14 @@ public record HostBudgets(
         pool.whole,
         pool.whole.part(Long.MAX_VALUE),
         // A quarter for the filters in use, and as much for those that sweeps are building.
-        /* keyFilters= */ pool.share(8, memory / 2),
+        /* keyFilters= */ pool.share(16, memory / 2),
         /* copies= */ pool.share(7, forCopies),
         /* dormant= */ pool.share(2, forCopies / 2),
         /* copyPages= */ pool.share(1, forCopies),
         /* sequencers= */ pool.share(5, memory / 2),
         /* putOff= */ pool.share(1, working / 4),
         /* unanswered= */ pool.share(3, BURST_BYTES),
-        /* watched= */ pool.share(2, Math.max(memory / 16, BURST_BYTES)),
+        /* watched= */ pool.share(4, Math.max(memory / 16, BURST_BYTES)),
         /* lingering= */ pool.share(1, Math.min(memory / 16, MOST_LINGERING_BYTES)),
         /* updating= */ pool.share(2, 2 * working),
         /* ordering= */ pool.share(2, working),
@@ -117,10 +118,15 @@ public record HostBudgets(
         /* waking= */ pool.share(1, memory / 8),
         waiting,
         waiting.part(memory / 12),
-        /* awaitingStandby= */ pool.share(10, 2 * BURST_BYTES),
+        /* awaitingStandby= */ pool.whole.part(Math.min(workBytes / 2, 2 * BURST_BYTES)),
         /* ownTails= */ pool.share(1, forTails),
         /* neighboursTails= */ pool.share(1, forTails),
         /* shownStates= */ pool.share(1, MOST_SHOWN_BYTES));
+  }
+
+  /** Whether sequencers are over their share, and nothing is left of the pool either. */
+  public boolean fullOfSequencers() {
+    return sequencers.exceeded() && pool.exceeded();
   }
 
   /** The most that idle actors may take, which they do while little else is held. */

@@ -131,7 +131,7 @@ public final class Host implements ShardHost {
             new CopyMemory(loop, chores, budgets),
             new WakePacer(loop, budgets.waking(), memory / 2),
             new WakePacer(loop, budgets.retrying(), memory / 2),
-            new WakePacer(loop, budgets.sequencers(), memory / 2),
+            new WakePacer(loop, budgets.sequencers(), memory / 2).neverStarved(),
             new Output(4096),
             settings.leaseMs(),
             settings.thresholds());

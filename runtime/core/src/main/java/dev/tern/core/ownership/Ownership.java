@@ -59,8 +59,8 @@ public final class Ownership {
             shard,
             StoreKeys.Role.HOME,
             (among, type, actor) -> new OwnershipRecord(this, among, type, actor));
-    this.putAway = new PutAwayActors(shard, actor -> homes.activate(typeOf(actor), actor));
-    this.putOff = new PutOffMessages(shard, actor -> homes.activate(typeOf(actor), actor));
+    this.putAway = new PutAwayActors(shard, this::activate);
+    this.putOff = new PutOffMessages(shard, this);
     this.claims = new ShardClaims(shard);
     this.transfers = new HandoverProtocol(shard);
     this.forwarding = new CallForwarder(shard, this, transfers);
@@ -185,6 +185,10 @@ public final class Ownership {
     homes.resume(typeOf(actor), actor);
   }
 
+  OwnershipRecord activate(ActorId actor) {
+    return homes.activate(typeOf(actor), actor);
+  }
+
   private ActorType<?> typeOf(ActorId actor) {
     return catalog.typeOrStandIn(actor.type());
   }
@@ -201,7 +205,7 @@ public final class Ownership {
   /** The same, once the host has memory for the actor's sequencer. */
   private void visitInTurn(
       int from, ShardMessage.AboutActor message, Consumer<OwnershipRecord> turn) {
-    visitAny(message.actor(), home -> putOff.receive(home, from, message, unlessLost(from, turn)));
+    putOff.receive(from, message, unlessLost(from, turn));
   }
 
   private Consumer<OwnershipRecord> unlessLost(int from, Consumer<OwnershipRecord> turn) {

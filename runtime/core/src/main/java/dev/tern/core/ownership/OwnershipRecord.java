@@ -3,6 +3,7 @@ package dev.tern.core.ownership;
 import dev.tern.api.Instances;
 import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.ActorType;
+import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
@@ -352,6 +353,11 @@ public final class OwnershipRecord extends Activation {
   }
 
   private boolean hasRoomFor(CallAttempt attempt) {
+    if (large() && sequencer() instanceof Sequencer it && it.lacksRoomForCalls()) {
+      attempt.refuse(
+          Answer.Cause.OVERLOADED, "too many large actors are in use here at once; slow down");
+      return false;
+    }
     if (attempt.isQuery() || !large()) {
       return true;
     }

@@ -185,7 +185,7 @@ final class BatchOrderer {
       scheduleSlice();
       return;
     }
-    if (anyWaiting() && ordered.isEmpty() && (memory.mustWait() || storeIsBehind())) {
+    if (anyWaiting() && ordered.isEmpty() && (storeIsBehind() || !memory.beginOrdering())) {
       shard.afterCommit(pause());
       return;
     }
@@ -463,7 +463,7 @@ final class BatchOrderer {
 
   private void keep(BatchExecution done, UpdateBatch batch) {
     Check.that(!retired, "a sequencer gave verdicts after its actor was handed over");
-    memory.ordered(done.allocatedBytes(), orderedUpdates);
+    memory.ordered(batch.count(), done.allocatedBytes());
     sharedKeys.ordered(done.batch);
     sharedKeys.adopt(done.keys, done.from.region);
     verdicts.add(done.from, done.page(), done.runs());

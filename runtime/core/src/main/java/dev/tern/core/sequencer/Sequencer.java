@@ -163,6 +163,10 @@ public final class Sequencer {
     return isNewWork && memory.turnsAway(seat.savedState().length);
   }
 
+  public boolean lacksRoomForCalls() {
+    return shard.host().budgets().fullOfSequencers() && memory.turnsAway(seat.savedState().length);
+  }
+
   /** Takes a batch of this region's copy, and orders it in this turn if it can. */
   public boolean takeAtOnce(Submit message) {
     boolean admitted = admit(feed.follower(shard.host().cluster().region()), message);
@@ -260,8 +264,12 @@ public final class Sequencer {
 
   /** Null unless memory is short, and all that it waits for is copies that do not answer. */
   public @Nullable WakeConditions dormancy(long nowMs) {
-    return memory.crowded() && !orderer.hasWork() && !retired && shard.storeTrouble() == null
-        ? feed.dormancy(nowMs, nowMs - changedAtMs)
+    long idleMs = nowMs - changedAtMs;
+    return memory.isWantedBack(idleMs)
+            && !orderer.hasWork()
+            && !retired
+            && shard.storeTrouble() == null
+        ? feed.dormancy(nowMs, idleMs)
         : null;
   }
 

@@ -26,6 +26,8 @@ final class SequencerMemory {
   /** No larger than the objects of any sequencer, so that turning it away would free little. */
   private static final int SMALL_STATE_BYTES = 4 << 10;
 
+  private static final int IN_USE_MS = 1000;
+
   private final Shard shard;
   private final Activation activation;
   private final HostBudgets budgets;
@@ -35,6 +37,7 @@ final class SequencerMemory {
   /** The part of {@link #ordering} that no save has taken along. */
   private long unsavedBytes;
 
+  private int updatesToMeasure;
   private boolean presuming;
 
   SequencerMemory(Shard shard, Activation activation) {
@@ -45,10 +48,17 @@ final class SequencerMemory {
     this.awake = new BudgetShare(budgets.sequencers());
   }
 
-  /** Whether to order nothing new until a commit has freed some memory. */
-  boolean mustWait() {
+  /**
+   * Returns false if it should order nothing new until a commit has freed some memory. Only what
+   * follows this is charged, so that a sequencer which never has to ask cannot keep others waiting.
+   */
+  boolean beginOrdering() {
     ByteBudget all = budgets.ordering();
-    return all.halfUsed() || (all.usedBytes() > 0 && budgets.sequencers().exceeded());
+    if (all.halfUsed() || (all.usedBytes() > 0 && budgets.sequencers().exceeded())) {
+      return false;
+    }
+    updatesToMeasure = MEASURED_UPDATES;
+    return true;
   }
 
   /** Whether there is no room for a sequencer that is about to rest to take up new work. */
@@ -58,17 +68,26 @@ final class SequencerMemory {
         && budgets.sequencers().exceeded();
   }
 
-  /** Whether one that only waits should leave memory. */
-  boolean crowded() {
-    return budgets.sequencers().halfUsed();
+  /**
+   * Whether one that only waits should leave memory. To wake it costs a whole push to each copy.
+   */
+  boolean isWantedBack(long idleMs) {
+    return budgets.sequencers().exceeded()
+        || (budgets.sequencers().halfUsed() && idleMs > IN_USE_MS);
   }
 
-  /** Notes a batch that has run, after so many updates since the last checkpoint. */
-  void ordered(long allocatedBytes, long updatesBefore) {
-    if (updatesBefore < MEASURED_UPDATES && allocatedBytes > UNCOUNTED_BYTES) {
-      unsavedBytes += TIMES_GROWTH_IS_HELD * allocatedBytes;
-      ordering.take(TIMES_GROWTH_IS_HELD * allocatedBytes);
+  /** Notes a batch that has run. */
+  void ordered(int updates, long allocatedBytes) {
+    if (updatesToMeasure > 0 && allocatedBytes > UNCOUNTED_BYTES) {
+      // It may all be garbage, so one alone is never charged enough to make the others wait.
+      long bytes =
+          Math.min(
+              TIMES_GROWTH_IS_HELD * allocatedBytes,
+              budgets.ordering().mostBytes() / 4 - unsavedBytes);
+      unsavedBytes += bytes;
+      ordering.take(bytes);
     }
+    updatesToMeasure = Math.max(0, updatesToMeasure - updates);
   }
 
   /** Counts a state that is being decoded, until the next commit. */

@@ -24,6 +24,7 @@ public final class WakePacer {
   private static final int LONGEST_STORE_WAIT_MS = 1000;
 
   private static final int LONGEST_WAKE_MS = 5000;
+  private static final int LONGEST_STARVED_MS = 1000;
   private static final int LOOK_AGAIN_MS = 100;
 
   /** One actor, from when it is asked for until it has done what it was woken for. */
@@ -84,6 +85,8 @@ public final class WakePacer {
   private final Queue<Line> inTurn = new ArrayDeque<>();
   private final Queue<Line> awaitingStore = new ArrayDeque<>();
   private int loads;
+  private long startedAtMs;
+  private long startsAnywayAfterMs = Long.MAX_VALUE;
   private boolean starting;
   private boolean looking;
 
@@ -91,6 +94,7 @@ public final class WakePacer {
   public WakePacer(Loop loop, ByteBudget awake, long loadingBytes) {
     this.loop = loop;
     this.awake = awake;
+    this.startedAtMs = loop.millis();
     this.mostLoads = Math.max(loadingBytes / Limits.STATE_BYTES, LEAST_LOADS);
   }
 
@@ -107,8 +111,16 @@ public final class WakePacer {
     lookLater();
   }
 
+  /** For a budget that others may fill for good: has one wake start now and then all the same. */
+  public WakePacer neverStarved() {
+    startsAnywayAfterMs = LONGEST_STARVED_MS;
+    return this;
+  }
+
   private boolean mayStart() {
-    return !inTurn.isEmpty() && loads < mostLoads && !awake.exceeded();
+    return !inTurn.isEmpty()
+        && loads < mostLoads
+        && (!awake.exceeded() || loop.millis() - startedAtMs >= startsAnywayAfterMs);
   }
 
   private void startSoon() {
@@ -130,6 +142,7 @@ public final class WakePacer {
         inTurn.add(line);
         Wake wake = new Wake(shard);
         underWay.add(wake);
+        startedAtMs = wake.beganMs;
         loads++;
         shard.run(() -> line.starts().remove().accept(wake));
       }

@@ -42,6 +42,15 @@ final class HostBudgetsTest {
   }
 
   @Test
+  void whatWaitsForTheStandbyTakesRoomFromTheOthersAndYieldsNone()
+      throws ReflectiveOperationException {
+    budgets.awaitingStandby().take(30 << 20);
+    assertThat(budgets.inboxes().limitBytes()).isEqualTo(18 << 20);
+    sharesOf(budgets).forEach(HostBudgetsTest::fill);
+    assertThat(budgets.awaitingStandby().limitBytes()).isEqualTo(WORK_BYTES / 2);
+  }
+
+  @Test
   void everydayWorkEvictsNoIdleActor() {
     budgets.unanswered().take(4 << 20);
     assertThat(budgets.idleBytes()).isEqualTo(75 << 20);
@@ -59,7 +68,7 @@ final class HostBudgetsTest {
     List<ByteBudget> shares = new ArrayList<>();
     for (RecordComponent each : HostBudgets.class.getRecordComponents()) {
       if (each.getAccessor().invoke(all) instanceof ByteBudget share
-          && !Set.of("pool", "uncounted", "retrying").contains(each.getName())) {
+          && !Set.of("pool", "uncounted", "retrying", "awaitingStandby").contains(each.getName())) {
         shares.add(share);
       }
     }

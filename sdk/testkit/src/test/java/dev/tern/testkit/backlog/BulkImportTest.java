@@ -7,6 +7,7 @@ import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.caller.CallerSettings;
+import dev.tern.core.directory.Topology.Standing;
 import dev.tern.core.host.HostSettings;
 import dev.tern.core.port.Loop;
 import dev.tern.core.schema.Catalog;
@@ -116,9 +117,30 @@ final class BulkImportTest {
   }
 
   @Test
+  void andAreHandedOverWholeIfTheirRegionLeaves() {
+    untilConfirmed(abroad, this::size);
+    cluster.links().add(PARTITION);
+    run(3000);
+    untilConfirmed(atHome, this::fill);
+    run(2000);
+    assertThat(cluster.count(HostStats.Event.SEQUENCER_FELL_DORMANT)).isGreaterThan(ACTORS / 2);
+    cluster.links().remove(PARTITION);
+    homeNode.requestLeave("away");
+    assertThat(world.runUntil(() -> home.is(Standing.LEFT), 120_000)).isTrue();
+    assertAllAreFilled(abroad);
+  }
+
+  @Test
   void aRegionThatReadsThemAllAtOnceIsSentFewAtATime() {
     untilConfirmed(atHome, this::fill);
     assertAllAreFilled(abroad);
+    assertWorkKeptToItsRoom();
+  }
+
+  @Test
+  void soIsOneThatAsksForTheLatestOfEach() {
+    untilConfirmed(atHome, this::fill);
+    untilConfirmed(abroad, i -> size(i).withView(View.LATEST));
     assertWorkKeptToItsRoom();
   }
 
@@ -218,7 +240,7 @@ final class BulkImportTest {
     }
   }
 
-  private final class SmallHosts implements Wiring {
+  private static final class SmallHosts implements Wiring {
     @Override
     public HostSettings settings(HostSettings defaults) {
       return defaults.withWorkBytes(defaults.memoryBytes());

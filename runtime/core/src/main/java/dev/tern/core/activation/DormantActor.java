@@ -7,7 +7,7 @@ import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.StoreKeys;
 
 /** What stays in memory of a copy or sequencer whose unfinished business is all in the store. */
-final class DormantCopy implements CopyMemory.Sleeper {
+final class DormantActor implements CopyMemory.Sleeper {
   private static final int OVERHEAD_BYTES = 200;
 
   /** A load that takes longer waits for a store that is away, and must not hold up the others. */
@@ -21,7 +21,7 @@ final class DormantCopy implements CopyMemory.Sleeper {
   private boolean loading;
   private long wokenAtMs;
 
-  DormantCopy(Activations<?> among, ActorType<?> type, ActorId id, WakeConditions terms) {
+  DormantActor(Activations<?> among, ActorType<?> type, ActorId id, WakeConditions terms) {
     this.among = among;
     this.type = type;
     this.id = id;
