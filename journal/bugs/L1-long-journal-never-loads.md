@@ -1,6 +1,6 @@
 # L1. After a failover, a copy with a second of work in its journal never loaded, and took its region down
 
-E2 is the same bug.
+**Fixed.** E2 is the same bug.
 
 **Showed** A cut-off region took 150,000 updates of 50 µs, or 1,500 of 5 ms, and their host was killed once. Minutes after healing most had no verdict,
 and most calls to the region's other actors failed.
@@ -17,7 +17,7 @@ With real processes, all 150,138 updates were now confirmed within 10 s and no o
 **Cost** After a failover the actor's tentative view and updates are refused for as long as its journal takes to run. No design can skip that work.
 
 **Attacked** By reading, and with successors that cannot load the prefix or run the journal, which found [M32](M32-view-skips-what-its-host-cannot-run.md).
-By reading, the calls that waited for a load still run in one turn if the view is whole at once. That did not reproduce.
-In `CostlyJournalTest#updatesThatWaitedForACopyToLoadRunInSlices`, 400 updates of 1 ms wait for the load of a cut-off copy, and the loop is held for 32 ms at most. With 160 of 5 ms it was 94 ms. Why it passes was not traced.
+The calls that waited for a load still ran in one turn if the copy was current, so that nothing else held them. 250 updates of 1 ms then held the loop for 287 ms.
+More than 16 such calls are now served in slices, and it is held for 25 ms (`CostlyJournalTest#andSoDoesABurstAtAColdCopy`).
 
 **Found by** The reviewers of `675720e5`.

@@ -17,13 +17,11 @@ The service's flood, rerun with heaps of 512 MiB: he sent 14 GB, 2.1 GB were acc
 
 **Cost** While one follower is slow with large entries, the others have the narrow window too. Idle actors are evicted sooner under load. A small heap with many loops gets a lower default for `host.memory_mib`.
 
-**Not shown** The check at the start is a floor, and no proof that all bounds fit together. With a heap of under a few GiB, the bounds of HTTP, of connections and of JRaft's log in memory (252 MiB)
-still add up to more than it holds.
+**Then** 200 connections that sent updates of 900 KB to as many multi-instance actors still ended nodes of 256 MiB. Two heap dumps showed no one holder, and a smaller pool for HTTP alone did not help.
+Now a host counts all that it holds against [one budget](../memory-budget.md) that fits the heap, and large bodies and a leader's entries have shares of the heap.
+In one run of that flood with each build, two nodes of three ended before, and none after. The cores were starved, so next to none of its updates was accepted by either.
 
-**Left** 200 connections that send updates of 900 KB to as many multi-instance actors ended a node of 256 MiB within 20 s, in three runs of three. To single-instance actors, the same flood did not. A shorter script, on later code, did not show it in two runs, and we do not know why. So it has no case yet.
-Two heap dumps showed no one holder. Idle actors had 36 to 49 MB. Each awake copy and its sequencer held about ten arrays of an update's size, in the view, its redo log, its last turn, the journal, the prefix and the commit, which is more than the budgets count.
-
-**Tried** To cut HTTP's pool of requests to a sixteenth of the heap. The node still ended, so it was undone. Left to try: charge copies, sequencers and lingering actors for all those arrays, and lower the budgets' floors of 32 MiB with the heap.
+**Left** Bystanders got no call confirmed while that flood lasted, with either build. The flood has no test with real nodes.
 
 **Attacked** The check at the start refused Tern's own defaults on many cores with little memory: [L41](L41-default-loops-do-not-fit-the-heap.md). Its test fails with the check taken out, and a real node refused 4 loops in 192 MiB.
 By reading, a narrow window still lets an entry of any size out, and every way in which a call to a follower ends gives its bytes back.
