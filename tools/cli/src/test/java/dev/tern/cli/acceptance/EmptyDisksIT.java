@@ -53,7 +53,7 @@ class EmptyDisksIT {
     assertServesNothing("virginia-1");
     assertThat(get("virginia-1", "/readyz").body()).contains("disk is empty");
 
-    cluster.run("fault wipe virginia-1");
+    cluster.powerOff("virginia-1"); // Or its memory would show the disk to be old.
     FileTrees.delete(disk);
     FileTrees.copy(spare.resolve("old"), disk);
     cluster.run("fault start virginia-1");
