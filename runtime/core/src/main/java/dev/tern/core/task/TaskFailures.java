@@ -1,5 +1,10 @@
 package dev.tern.core.task;
 
+import static dev.tern.core.task.UnfinishedTaskAnswers.CODE_FAILED;
+import static dev.tern.core.task.UnfinishedTaskAnswers.CUT_SHORT;
+import static dev.tern.core.task.UnfinishedTaskAnswers.INTERRUPTED;
+import static dev.tern.core.task.UnfinishedTaskAnswers.RESULT_UNREADABLE;
+
 import dev.tern.api.InDoubt;
 import dev.tern.api.Invalid;
 import dev.tern.api.Refused;
@@ -7,14 +12,21 @@ import dev.tern.api.Rejected;
 import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Malformed;
+import dev.tern.api.spi.RunStopped;
 import dev.tern.core.Limits;
+import dev.tern.core.MemoryErrors;
 import dev.tern.core.shard.CallAttempt;
+import dev.tern.core.shard.Shard;
 import dev.tern.core.state.ActorFailures;
+import dev.tern.core.task.RunPhase.Halted;
+import dev.tern.core.task.RunPhase.Returned;
+import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
 
-/** Notes what one task's code throws, and words it for its caller. */
-record TaskFailures(ActorFailures failures, CallAttempt first) {
+/** Notes what one task's code throws, and says what follows from that. */
+record TaskFailures(Shard shard, CallAttempt first) {
   private static final int MOST_CAUSES = 32;
 
   /** It is not invalid, for that would say that nothing has changed. */
@@ -42,15 +54,54 @@ record TaskFailures(ActorFailures failures, CallAttempt first) {
         Answer.Flaw.MALFORMED, "the arguments do not fit the method: " + e.getMessage());
   }
 
+  Halted stopped(RunStopped stop) {
+    String reason = report(stop, true);
+    return shard.stoppedRuns().convicts(stop, first)
+        ? new Halted(CODE_FAILED, reason, new Answer.Rejected(reason, false))
+        : new Halted(CUT_SHORT, reason, null);
+  }
+
+  /** For what was thrown as the code was given a result. */
+  Halted unreadable(RuntimeException thrown) {
+    report(thrown, true);
+    String why = thrown instanceof Malformed ? " (" + thrown.getMessage() + ")" : "";
+    return new Halted(RESULT_UNREADABLE, RESULT_UNREADABLE.reason() + why, null);
+  }
+
+  /**
+   * For what the task's future failed with. Only a rejection ends a task that may have changed
+   * something, unless the code was {@code told} some of its {@code logged} failures.
+   */
+  RunPhase phaseAfter(Throwable failure, LoggedFailures logged, List<Integer> told) {
+    Throwable thrown =
+        failure instanceof CompletionException && failure.getCause() instanceof Throwable cause
+            ? cause
+            : failure;
+    if (thrown instanceof RunStopped stop) {
+      return stopped(stop);
+    }
+    if (MemoryErrors.within(thrown) != null) {
+      // Another run may have the memory, so this one decides nothing.
+      report(thrown, false);
+      return new Halted(CODE_FAILED, "the task's code ran out of memory", null);
+    }
+    if (logged.leaveOutOneOf(told)) {
+      return new Halted(INTERRUPTED, "", null);
+    }
+    Answer.Rejected rejection = rejection(thrown);
+    return comesOfRejection(thrown) || !told.isEmpty()
+        ? new Returned(rejection)
+        : new Halted(CODE_FAILED, "its code keeps failing: " + rejection.reason(), rejection);
+  }
+
   /** To wrap a rejection is to throw it on. */
-  static boolean comesOfRejection(Throwable thrown) {
+  private static boolean comesOfRejection(Throwable thrown) {
     return Stream.iterate(thrown, Objects::nonNull, Throwable::getCause)
         .limit(MOST_CAUSES)
         .anyMatch(Rejected.class::isInstance);
   }
 
-  /** Words what the task's future failed with. */
-  Answer.Rejected rejection(Throwable thrown) {
+  private Answer.Rejected rejection(Throwable thrown) {
     return switch (thrown) {
       case Rejected it -> ActorFailures.rejection(it);
       case Refused _, InDoubt _, Invalid _ ->
@@ -63,16 +114,21 @@ record TaskFailures(ActorFailures failures, CallAttempt first) {
   /** Notes a result of blocking work that the log cannot hold. */
   void unlogged(String flaw) {
     ActorMethod task = first.method();
-    failures.warn(
-        task.type().name(),
-        task.name(),
-        "A retry of %s would do its blocking work again, since the result cannot be logged: %s"
-            .formatted(task, flaw));
+    shard
+        .host()
+        .failures()
+        .warn(
+            task.type().name(),
+            task.name(),
+            "A retry of %s would do its blocking work again, since the result cannot be logged: %s"
+                .formatted(task, flaw));
   }
 
   String report(Throwable thrown, boolean counted) {
     ActorMethod task = first.method();
-    return failures.report(
-        task.type().name(), task.name(), first.call().actor().key(), thrown, counted);
+    return shard
+        .host()
+        .failures()
+        .report(task.type().name(), task.name(), first.call().actor().key(), thrown, counted);
   }
 }

@@ -1,11 +1,8 @@
 package dev.tern.core.task;
 
-import static dev.tern.core.task.UnfinishedTaskAnswers.CODE_FAILED;
 import static dev.tern.core.task.UnfinishedTaskAnswers.CUT_SHORT;
 import static dev.tern.core.task.UnfinishedTaskAnswers.DIVERGED;
-import static dev.tern.core.task.UnfinishedTaskAnswers.INTERRUPTED;
 import static dev.tern.core.task.UnfinishedTaskAnswers.QUARANTINED;
-import static dev.tern.core.task.UnfinishedTaskAnswers.RESULT_UNREADABLE;
 
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Answer;
@@ -14,7 +11,6 @@ import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.RunStopped;
 import dev.tern.api.spi.Target;
 import dev.tern.core.Check;
-import dev.tern.core.MemoryErrors;
 import dev.tern.core.caller.Caller;
 import dev.tern.core.schema.Catalog;
 import dev.tern.core.shard.CallAttempt;
@@ -23,12 +19,15 @@ import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.SlowCalls;
 import dev.tern.core.state.LiveState;
 import dev.tern.core.task.RunEnding.Cause;
+import dev.tern.core.task.RunPhase.Halted;
+import dev.tern.core.task.RunPhase.Replaying;
+import dev.tern.core.task.RunPhase.Returned;
+import dev.tern.core.task.RunPhase.Running;
 import dev.tern.core.task.TaskCall.Kind;
 import dev.tern.core.task.TaskCall.State;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -47,25 +46,6 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run, TimeLimits.Run {
   /** Any later, an update that another run of the task made may have been forgotten. */
   private static final long LONGEST_RUN_MS = 3 * 60_000;
 
-  private sealed interface Phase {}
-
-  /** The code is being told what the log holds, and nothing leaves. */
-  private record Replaying() implements Phase {}
-
-  /** The code's calls leave, and it is told their answers. */
-  private record Running() implements Phase {}
-
-  /** As {@link Running}, though the code has its outcome. That waits for the last updates. */
-  private record Returned(Answer outcome) implements Phase {}
-
-  /**
-   * The code has failed, and is told no more. What has left is awaited, for the log.
-   *
-   * @param ifNothingDone the task's outcome if it turns out to have changed nothing
-   */
-  private record Halted(Answer answer, String reason, @Nullable Answer ifNothingDone)
-      implements Phase {}
-
   private final Shard shard;
   private final CallAttempt first;
   private final ActorType<?> type;
@@ -82,7 +62,7 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run, TimeLimits.Run {
   private final TaskReplay replay;
   private final long beganMs;
 
-  private Phase phase = new Replaying();
+  private RunPhase phase = new Replaying();
   private boolean hasReadLog;
   private boolean advancing;
   private @Nullable CompletableFuture<byte[]> running;
@@ -98,7 +78,7 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run, TimeLimits.Run {
     this.shard = shard;
     this.first = attempt;
     this.type = Objects.requireNonNull(catalog.type(attempt.call().actor().type()));
-    this.failures = new TaskFailures(shard.host().failures(), attempt);
+    this.failures = new TaskFailures(shard, attempt);
     this.log = log;
     this.exposures = new InDoubtUpdates(log);
     this.releases = new OutcomeReleaser(shard, exposures);
@@ -366,48 +346,28 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run, TimeLimits.Run {
     } catch (RunStopped e) {
       stopped(e);
     } catch (RuntimeException e) {
-      failures.report(e, true);
-      String why = e instanceof Malformed ? " (" + e.getMessage() + ")" : "";
-      halt(new Halted(RESULT_UNREADABLE, RESULT_UNREADABLE.reason() + why, null));
+      halt(failures.unreadable(e));
     }
   }
 
   private void stopped(RunStopped stop) {
-    if (closer.closed() || phase instanceof Halted || phase instanceof Returned) {
-      return;
+    if (!closer.closed() && (phase instanceof Replaying || phase instanceof Running)) {
+      halt(failures.stopped(stop));
     }
-    failures.report(stop, true);
-    String reason = String.valueOf(stop.getMessage());
-    halt(
-        shard.stoppedRuns().convicts(stop, first)
-            ? new Halted(CODE_FAILED, reason, new Answer.Rejected(reason, false))
-            : new Halted(CUT_SHORT, reason, null));
   }
 
-  /** Only a result or a rejection ends a task that may have changed something. */
   private void returned(byte @Nullable [] value, @Nullable Throwable failure) {
-    Throwable thrown =
-        failure instanceof CompletionException && failure.getCause() instanceof Throwable cause
-            ? cause
-            : failure;
     if (closer.closed() || !(phase instanceof Running)) {
       return;
     }
-    if (thrown == null) {
-      phase = new Returned(TaskFailures.unlessTooLarge(new Answer.Confirmed(0, value)));
-    } else if (thrown instanceof RunStopped stop) {
-      stopped(stop);
-    } else if (MemoryErrors.within(thrown) != null) {
-      // Another run may have the memory, so this one decides nothing.
-      failures.report(thrown, false);
-      halt(new Halted(CODE_FAILED, "the task's code ran out of memory", null));
-    } else if (log.failures().leaveOutOneOf(replay.toldFailures())) {
-      halt(new Halted(INTERRUPTED, "", null));
-    } else if (TaskFailures.comesOfRejection(thrown) || !replay.toldFailures().isEmpty()) {
-      phase = new Returned(failures.rejection(thrown));
+    RunPhase next =
+        failure == null
+            ? new Returned(TaskFailures.unlessTooLarge(new Answer.Confirmed(0, value)))
+            : failures.phaseAfter(failure, log.failures(), replay.toldFailures());
+    if (next instanceof Halted it) {
+      halt(it);
     } else {
-      Answer.Rejected rejection = failures.rejection(thrown);
-      halt(new Halted(CODE_FAILED, "its code keeps failing: " + rejection.reason(), rejection));
+      phase = next;
     }
     advance();
   }

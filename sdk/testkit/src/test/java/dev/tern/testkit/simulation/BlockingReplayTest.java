@@ -90,6 +90,8 @@ final class BlockingReplayTest {
   void noRunIsToldAnyOtherException(Exception failure) {
     bank = throwing(failure);
 
+    assertThat(scenario.settled(scenario.inWest, TreasuryRef.Requests.askBank("other", "far")))
+        .isInstanceOf(Answer.InDoubt.class);
     assertThat(heardByRetry(() -> "paid")).isEqualTo("ends in 64");
   }
 

@@ -6,6 +6,7 @@ import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
+import dev.tern.core.call.CallDates;
 import dev.tern.core.caller.CallerSettings;
 import dev.tern.core.port.Address;
 import dev.tern.core.schema.Catalog;
@@ -130,6 +131,25 @@ final class RetentionTest {
     scenario.settled(scenario.inWest, once);
 
     assertThat(scenario.latestLog("m")).containsExactly(1L, 2L, 2L);
+  }
+
+  /** A key counts from its first use, and a receipt from its verdict. */
+  @Test
+  void aKeyWhoseVerdictCameAfterALongCutIsNotAppliedAgainAndItsReceiptTells() {
+    useInBothRegions();
+    scenario.settled(scenario.inWest, append(2).withIdempotencyKey("forgotten"));
+    Request once = append(3).withIdempotencyKey("once");
+    Request dated = once.withBornMs(scenario.inEast.dateMs());
+    scenario.partition();
+    List<Answer> first = scenario.call(scenario.inEast, dated);
+    scenario.world.runForMs(45 * MINUTE_MS);
+    scenario.heal();
+    scenario.world.runForMs(11 * MINUTE_MS);
+
+    assertThat(scenario.settled(scenario.inWest, dated)).isEqualTo(CallDates.TOO_OLD);
+    assertThat(scenario.settled(scenario.inWest, once)).isInstanceOf(Answer.Confirmed.class);
+    assertThat(scenario.inquire(scenario.inEast, first)).isInstanceOf(Answer.Confirmed.class);
+    assertThat(scenario.latestLog("m")).containsExactly(1L, 2L, 3L);
   }
 
   @Test
