@@ -9,6 +9,7 @@ import dev.tern.core.directory.Topology;
 import dev.tern.core.effects.DeadLetterOrder;
 import dev.tern.core.effects.DeadLetterOrder.Action;
 import dev.tern.core.effects.LetterBatch;
+import dev.tern.core.shard.HostStats;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimCluster;
 import dev.tern.testkit.cluster.SimRegion;
@@ -128,12 +129,17 @@ public final class Market {
     world.runForMs(RETRY_MS);
     // Only letters to nowhere are left, which carry no gold.
     orderListed(Action.DROP);
+    long firedAtRest = cluster.count(HostStats.Event.REMINDER_FIRED);
     Map<String, Answer> answers = new LinkedHashMap<>();
     traders.forEach(key -> insist(books(key), answers));
     mayflies.forEach(key -> insist(MayflyRef.Requests.books(key), answers));
     insist(ArchiveRef.Requests.contents(Archive.KEY), answers);
     if (!world.runUntil(() -> answers.size() > traders.size() + mayflies.size(), PATIENCE_MS)) {
       throw new Violation("Progress", "only these traders could be read: " + answers.keySet());
+    }
+    // A call first runs its actor's overdue reminders, so the books cannot show a missing alarm.
+    if (cluster.count(HostStats.Event.REMINDER_FIRED) > firedAtRest) {
+      throw new Violation("RemindersFire", "a reminder came only once its actor was read");
     }
     Archive.Contents archive = ArchiveType.CONTENTS.decode(result(answers.remove(Archive.KEY)));
     Map<String, Books> living = new LinkedHashMap<>();

@@ -38,9 +38,9 @@ final class PlantedBugTest {
   @ParameterizedTest
   @CsvSource({
     "NO_ALARM, RemindersFire, 3",
-    "NO_MAIL_MARK, GoldIsConserved, 11",
+    "NO_MAIL_MARK, GoldIsConserved, 15",
     "NO_TOMBSTONE, DeletedStaysDeleted, 7",
-    "REPLY_BEFORE_COMMIT, LettersArriveOnceAndInOrder, 31"
+    "REPLY_BEFORE_COMMIT, LettersArriveOnceAndInOrder, 63"
   })
   void isCaughtByTheMarket(PlantedBug bug, String invariant, long hint) {
     assertCaught(
