@@ -11,6 +11,7 @@ import dev.tern.client.TernClient;
 import dev.tern.core.ActorId;
 import dev.tern.core.call.Role;
 import dev.tern.core.data.ActorRow;
+import dev.tern.core.data.Erasure;
 import dev.tern.core.state.StateRestore;
 import dev.tern.lanternfall.Player;
 import dev.tern.lanternfall.PlayerRef;
@@ -20,8 +21,10 @@ import dev.tern.lanternfall.probe.SingleLogRef;
 import dev.tern.lanternfall.probe.SingleLogType;
 import dev.tern.local.ClusterSpec;
 import dev.tern.local.Credentials;
+import dev.tern.recovery.BackupFolder;
 import dev.tern.recovery.BackupReader;
 import dev.tern.recovery.BackupSeries;
+import dev.tern.recovery.ErasureList;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
@@ -221,10 +224,10 @@ class ExportIT {
     assertFails("erase SingleLog/erased Player/typo", 1, "Nothing was erased");
 
     assertFails("erase SingleLog/erased --wait 0 --backups " + backups, 3, "not yet erased");
-    assertThat(backups.resolve("before"))
-        .isDirectoryContaining(
-            "glob:**/erased-*%d*"
-                .formatted(ActorId.of(SingleLogType.INSTANCE.id(), "erased").shard()));
+    long family = new BackupFolder(backups.resolve("before")).describe().topology().family();
+    assertThat(new ErasureList(backups, family).read(_ -> {}))
+        .map(Erasure::actor)
+        .contains(ActorId.of(SingleLogType.INSTANCE.id(), "erased"));
     assertThat(
             cluster.run("erase SingleLog/erased MultiLog/erased --wait 600 --backups " + backups))
         .contains("before still holds MultiLog/erased");
