@@ -216,8 +216,8 @@ public final class Backup {
 
     private CompletableFuture<Void> check(Topology.Region region, int shard) {
       return envoy
-          .ask(region, shard, new RecoveryRequest.CheckCapture(!unshipped.contains(region.id())))
-          .thenApply(RecoveryResponse.CaptureChecked.class::cast)
+          .ask(region, shard, new RecoveryRequest.CheckCommits(!unshipped.contains(region.id())))
+          .thenApply(RecoveryResponse.CommitsChecked.class::cast)
           .thenAccept(
               checked -> {
                 if (!checked.shipped()) {

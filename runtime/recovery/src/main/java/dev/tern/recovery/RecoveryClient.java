@@ -229,7 +229,7 @@ public final class RecoveryClient {
     int withinMs =
         switch (errand) {
           case RecoveryRequest.StepCut _ -> STEP_ANSWERED_WITHIN_MS;
-          case RecoveryRequest.CheckCapture it when !it.awaitsStandby() ->
+          case RecoveryRequest.CheckCommits it when !it.awaitsStandby() ->
               RollCall.AWAY_AFTER_MS / 2;
           default -> ANSWER_WITHIN_MS;
         };

@@ -39,7 +39,7 @@ final class RollCall {
     return present.isDone()
         ? completedFuture(null)
         : envoy
-            .ask(region, shard, new RecoveryRequest.CheckCapture(false))
+            .ask(region, shard, new RecoveryRequest.CheckCommits(false))
             .thenRun(() -> heardAtMs = envoy.loop().millis());
   }
 

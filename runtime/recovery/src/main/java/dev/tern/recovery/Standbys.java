@@ -76,10 +76,10 @@ public final class Standbys {
             shards,
             shard ->
                 envoy
-                    .ask(region, shard, new RecoveryRequest.CheckCapture(true))
+                    .ask(region, shard, new RecoveryRequest.CheckCommits(true))
                     .handle(
                         (answer, _) ->
-                            answer instanceof RecoveryResponse.CaptureChecked it && it.trusted()))
+                            answer instanceof RecoveryResponse.CommitsChecked it && it.trusted()))
         .thenCompose(
             each ->
                 each.contains(false) && envoy.loop().millis() < untilMs

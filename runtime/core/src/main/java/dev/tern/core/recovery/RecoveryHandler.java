@@ -74,7 +74,7 @@ public final class RecoveryHandler {
           enter(request.shard(), answer, _ -> answer.accept(heardWithin(it.withinMs())));
       case RecoveryRequest.NoteBackup _ -> enter(request.shard(), answer, _ -> noteBackup(atOnce));
 
-      case RecoveryRequest.CheckCapture it ->
+      case RecoveryRequest.CheckCommits it ->
           enter(request.shard(), answer, contents -> check(contents.shard(), it, answer));
       case RecoveryRequest.Bind it ->
           enter(request.shard(), answer, contents -> bind(contents.shard(), it, answer));
@@ -189,10 +189,10 @@ public final class RecoveryHandler {
   }
 
   private void check(
-      Shard shard, RecoveryRequest.CheckCapture check, Consumer<RecoveryResponse> answer) {
+      Shard shard, RecoveryRequest.CheckCommits check, Consumer<RecoveryResponse> answer) {
     boolean trusted = shard.witnesses().trusted();
-    Runnable shipped = () -> answer.accept(new RecoveryResponse.CaptureChecked(trusted, true));
-    Runnable unshipped = () -> answer.accept(new RecoveryResponse.CaptureChecked(trusted, false));
+    Runnable shipped = () -> answer.accept(new RecoveryResponse.CommitsChecked(trusted, true));
+    Runnable unshipped = () -> answer.accept(new RecoveryResponse.CommitsChecked(trusted, false));
     if (check.awaitsStandby()) {
       shard.afterCommit(() -> host.standby().gate().whenSafe(shipped, unshipped));
     } else {

@@ -52,7 +52,7 @@ public sealed interface RecoveryMessage extends Message {
         }
         case RecoveryRequest.Bind it ->
             out.writeByte(8).writeVarLong(it.topologyVersion()).writeBoolean(it.serving());
-        case RecoveryRequest.CheckCapture it -> out.writeByte(12).writeBoolean(it.awaitsStandby());
+        case RecoveryRequest.CheckCommits it -> out.writeByte(12).writeBoolean(it.awaitsStandby());
         case RecoveryRequest.NoteBackup _ -> out.writeByte(20);
         case RecoveryRequest.Load it -> it.part().write(out.writeByte(30).writeLong(it.backup()));
         case RecoveryRequest.CheckNames _ -> out.writeByte(31);
@@ -96,7 +96,7 @@ public sealed interface RecoveryMessage extends Message {
             case 9 -> new RecoveryRequest.ListTrades();
             case 10 -> redoFor(shard, in);
             case 11 -> new RecoveryRequest.ListHeard(in.readVarInt());
-            case 12 -> new RecoveryRequest.CheckCapture(in.readBoolean());
+            case 12 -> new RecoveryRequest.CheckCommits(in.readBoolean());
             case 20 -> new RecoveryRequest.NoteBackup();
             case 30 -> new RecoveryRequest.Load(in.readLong(), StoredShard.read(in));
             case 31 -> new RecoveryRequest.CheckNames();
@@ -159,7 +159,7 @@ public sealed interface RecoveryMessage extends Message {
         case RecoveryResponse.Elsewhere it -> it.owner().write(out.writeByte(4));
         case RecoveryResponse.Trouble it ->
             out.writeByte(5).writeString(it.reason()).writeBoolean(it.lasting());
-        case RecoveryResponse.CaptureChecked it ->
+        case RecoveryResponse.CommitsChecked it ->
             out.writeByte(9).writeBoolean(it.trusted()).writeBoolean(it.shipped());
 
         case RecoveryResponse.CutStatus it -> it.status().write(out.writeByte(21));
@@ -199,7 +199,7 @@ public sealed interface RecoveryMessage extends Message {
                 new RecoveryResponse.Verdicts(
                     in.readBoolean(), in.readList(it -> VerdictPage.of(it.readBytes())));
             case 8 -> new RecoveryResponse.Heard(in.readList(Input::readVarInt));
-            case 9 -> new RecoveryResponse.CaptureChecked(in.readBoolean(), in.readBoolean());
+            case 9 -> new RecoveryResponse.CommitsChecked(in.readBoolean(), in.readBoolean());
             case 21 -> new RecoveryResponse.CutStatus(Cuts.Status.read(in));
             case 22 -> new RecoveryResponse.CutRows(Cuts.Rows.read(in));
             default -> throw new Malformed("unknown kind of finding");

@@ -31,7 +31,7 @@ public sealed interface RecoveryRequest {
    *
    * @param awaitsStandby whether to give the standby some seconds to take it
    */
-  record CheckCapture(boolean awaitsStandby) implements RecoveryRequest {}
+  record CheckCommits(boolean awaitsStandby) implements RecoveryRequest {}
 
   /**
    * Has a shard durably refuse to serve on any host that has not heard of a topology.

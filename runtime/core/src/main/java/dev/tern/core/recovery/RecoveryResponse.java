@@ -43,7 +43,7 @@ public sealed interface RecoveryResponse {
    * @param trusted whether the shard knows that its store has not gone back
    * @param shipped whether no promotion can take back what it has committed
    */
-  record CaptureChecked(boolean trusted, boolean shipped) implements RecoveryResponse {}
+  record CommitsChecked(boolean trusted, boolean shipped) implements RecoveryResponse {}
 
   /** The shard is believed to be another host's. */
   record Elsewhere(Address owner) implements RecoveryResponse {}

@@ -1,6 +1,6 @@
 /**
- * A host's part in a backup and in a restore. It reads one shard as of one instant while calls go
- * on, reports which actors the shard knows of, and takes in those of a lost region. A shard reports
+ * The cut of a backup, and a host's part in that and in a restore. It reads a cut from its store,
+ * reports which actors the shard knows of, and takes in those of a lost region. A shard reports
  * only once it has durably stopped heeding the lost regions and stopped all moves, so that what it
  * reports stays true until the restore ends.
  */
