@@ -52,3 +52,19 @@ Eight bytes a frame, one read of a volatile field at each end, and one compariso
 
 ## Measured
 
+Each run is a single one, on four cores of a busy machine, with about 100 trades, letters and tasks a second between random purses.
+
+| cluster | the backup | calls during it | its restore |
+| --- | --- | --- | --- |
+| 3 regions of one node, with standbys; a million purses | 44 s | 4,264, and none failed. The 2,155 trades took 387 ms at the median, and 395 ms before. | not run |
+| 1 region of 3 nodes, one of them killed an eighth of the way; 200,000 purses | 17 s, with no second try | 1,888, and none failed | every purse, and the same sum |
+| 2 regions on PostgreSQL, 20,000 purses | 10 s | 1,127, and none failed. The slowest took 288 ms, and 236 ms before. | the same, in Tern's own store |
+
+Of 1,593 fresh seeds of `--kind backups`, from 200,001, all restored whole. A seed takes about 3 s of a core.
+
+## Wrong guesses
+
+- **That random faults alone would test the number.** The command's request to pin takes the direct way to each region, so it outruns nearly any effect that goes by a second one. The seeds therefore hold it back by up to 1.2 s. With no group heeding the number, 19 of 40 then fail.
+  This was reasoned before the first seed, and the share without the delay was not measured.
+- **That any question would do for the roll call.** It had used the end of a hold, which happened to have a short timeout. With another, one lost message was 10 s of silence, so a region counted as away, and backups on a lossy network came out partial.
+- **That a backup during which a lost region's restore ends must begin again.** Its cut is from before that, so it rightly says that it lacks the region.
