@@ -3,6 +3,7 @@
 One page for each key decision: the problem, what was tried, and what failed.
 The *starting design* that some pages depart from was a plan made before the code. What became of it is in
 [docs/protocols.md](../docs/protocols.md).
+[The status](status.md) says what is measured, missed and not yet run.
 
 ## Protocols
 
@@ -15,6 +16,9 @@ The *starting design* that some pages depart from was a plan made before the cod
 - [Stopped runs: only the owner or the sequencer decides](stopped-runs.md)
 - [Receipts: answers from records, and regions that come back](receipts.md)
 - [Views that do not go back](monotonic-views.md)
+- [What a copy shows before it has heard from its sequencer](first-read.md)
+- [Telling copies the keys of other regions](keys-of-other-regions.md)
+- [A reminder that is due runs before the next call](due-reminders.md)
 - [A lost update that is sent again](resent-updates.md)
 - [Submission order: a mark for each stream](submission-order.md)
 - [Warm copies: serving without the store, and rebasing a spilled journal](warm-copies.md)
@@ -53,6 +57,10 @@ The *starting design* that some pages depart from was a plan made before the cod
 - [PostgreSQL as a second store](postgres.md)
 - [Backup, restore and upgrades](recovery.md)
 - [What a restore must not believe](restore-eras.md)
+- [A backup as one cut](consistent-cut.md)
+- [A whole backup is restored as a power cut](restore-as-power-cut.md)
+- [No number is used twice](number-floors.md)
+- [No remedy destroys the last copy, or forks an actor](remedies.md)
 - [Cold starts](cold-start.md)
 - [Two bad disks in one group](two-bad-disks.md)
 - [A restart while a member is away](last-run.md)
@@ -111,8 +119,11 @@ The *starting design* that some pages depart from was a plan made before the cod
 
 - [Encoding an actor's state](state-encoding.md)
 - [Schemas: a stored name never changes, and a save can be read](schemas.md)
+- [Counting what a drop would lose](counting-drops.md)
+- [The first build after an upgrade of Tern](first-build.md)
 - [Why every rejection is undone](clean-rejections.md)
 - [Code that exhausts the heap](heap.md)
+- [One budget for all that a host holds](memory-budget.md)
 - [Runaway code: woven checks, and force as the last resort](runaway-code.md)
 - [A test kit and a first project](test-kit.md)
 - [Security: judged at the door, and what TLS costs](security.md)

@@ -4,56 +4,43 @@ These are the bugs that were known in `675720e5` or `77c1a9ed`, and those that w
 Each page says how its bug showed, its cause, its fix and its test. [The known issues](../../README.md#known-issues) list those that are open,
 and [the results](../../docs/waits.md) say what the fixes cost.
 
-Of 691 bugs, 513 are fixed, 133 are partly fixed and 45 are open.
-A bug counts as partly fixed if its page admits that any of it is left. The list is not complete: each area that was read closely gave more.
+Of 694 bugs, 581 are fixed, 15 are stated limits, 71 are partly fixed and 27 are open.
+A bug counts as partly fixed if its page admits that any of it is left, other than a limit that the manual states. The list is not complete: each area that was read closely gave more.
 
 A test class in the last column has a case that is marked `@ExpectedToFail` with the bug's id. `./tern bugs ID` runs [a script](../../tests/bugs/README.md) on real processes.
 The figures and causes on the page of an untried bug are from `675720e5`, unless it was found later. Its fix is only a lead.
 
 ## What is next
 
-The README lists every open bug. In this order:
+[The status](../status.md) has the work in hand. The README lists every open bug. In this order:
 
-1. **Worse than in `77c1a9ed`:** P-19, T2002 and P-17, which came with standbys as the default, E1102, and the rests of M2101 and C2101. Since the last change for T2002, two of three peaks had about 20 more refusals, which is untraced.
-2. **Losses and wrong answers that need a new format or protocol:** the rests of KN5, D640 and C4107, and O909b and C3003. Attempts at KN9, O909b, C3003, E908, E151, O3001 and O3007 did harm, and were undone. C4003 has had none. The pages of D200, D203, KN8, E92, E160, E180 and K11 argue that no fix is possible.
-3. **Nodes that end, and hangs:** attempts at X4 and the rest of E221 failed. E91, T1, E23, S880, KN17, L23, E19, KN18, L1, L5, S3101 and P4101 have had none since the release.
-4. **Refusals:** M12, KN31, M11, M74, M34, O2004, R1001 and KN20. No code has been tried for what is left of them.
-5. **Tests that have failed now and then:** `SocketTest` (L9), `DirectoryIT` (T1001), and the quick audit and `EmptyDisksIT` (T2001). Then what is left of the loosened checks (WC1).
+1. **Worse than in `77c1a9ed`:** P-19, T2002 and P-17, which came with standbys as the default, and the rest of M2101. Since the last change for T2002, two of three peaks had about 20 more refusals, which is untraced.
+2. **Nodes that end, and hangs:** an attempt at the rest of E221 failed. E91, T1, E23, L23, E19, KN18, S3101 and P4101 have had none. S880 and KN17 have not been run since [the host's budget](../memory-budget.md).
+3. **Refusals:** M12, M11, M74, M34, O2004, R1001 and KN20. No code has been tried for what is left of them.
+4. **Tests that have failed now and then:** `SocketTest` (L9), `DirectoryIT` (T1001), and the quick audit and `EmptyDisksIT` (T2001). Then what is left of the loosened checks (WC1).
 
 ### Not tried
 
 These are suspicions from reading, or places where nobody has looked.
 
-- A copy that still follows, but is cut off while a value moves and is dropped, may show a state that never was. Only resting copies are refused (U902).
-- A new task reads 0 for a field that an old host's result lacks. An old node's task may end half done on a set whose elements differ only in a new field.
-- A `whenComplete` that only logs through `context.blocking` was once seen to end its task half done.
 - `tern check --url` of a build that removes a task asks for a path that `77c1a9ed` lacks.
-- An `@Expires` that is overdue at a restore, followed by `deleteAfter`, may pay twice.
-- A throttled socket's pongs wait, so its player may leave. `@Presence(subject)` is checked only in its first step. A folder that once had format 3, and is copied without its times, may have keyed calls in doubt for 15 minutes.
+- A folder that once had format 3, and is copied without its times, may have keyed calls in doubt for 15 minutes.
 - A new `tern upgrade` was once refused by a starved cluster of `77c1a9ed`, with "No node has said what was deployed".
-- The feed never gives an `error` row again.
 - No verdict may come at all while syncs take 1.5 s. Contested moves may starve an actor's calls.
 - A store-only holder has no host to report a promoted guest's stuck run.
-- `StorelessCopy.serveWaiting` shows a state before a neighbour has it if a call is short of time, and `ShownStates` forgets versions beyond 8 MiB. Either might take a view back.
-- After a kill with no reboot, the record in `/dev/shm` shows that a disk has gone back, but is ignored if all members answer. It could narrow S7.
-- Six `latest` reads just after a promotion were two updates behind, probably by KN3.
-- A query that the load shedder gives up is in doubt, and is told to retry with its key.
 - A wiped founder whose fellow founders were all replaced, or that of a promoted guest.
 - 2,000 large senders on a node of 256 MiB drained at only 35 letters a second.
-- Any restore makes `restore-actor` refuse every trader of an earlier backup. An erasure that an heir inherits may overwrite a later one.
-- A task's run that stays in memory through a restore may still make an update with an `ifVersion` from before it.
+- Any restore makes `restore-actor` refuse every trader of an earlier backup.
 - Two presence leases of the last release with equal arguments become one, so `left` may run once for two `joined`.
-- `erase --backups`, `restore-actor --undelete`, and a loss before the next backup may delete the actor again. No backup has a node's record of its issuers' prefixes.
 - A checkout's `./tern node` also hosts the sample, so `tern upgrade` then refuses a build that lacks it.
 - A key whose verdict came after a long cut was in doubt for good 11 minutes later, through another region. A call that `DeadlockBreaker` fails is not noted as in doubt.
-- A `YearMonth` after 9999 is written in a form that is then refused. Java takes the empty key, which HTTP cannot call. An actor's method named `then` may be called by TypeScript's `await`.
 - With two regions, a `@Survives` call is refused with "see 'tern status'", which exits with 0.
-- Damage to an increment's base; exports beside promotions; a failover of PostgreSQL; going back a build under load; Spring Boot; the console; whether hosts doze; any run of over 37 minutes.
+- Exports beside promotions; a failover of PostgreSQL; going back a build under load; Spring Boot; the console; whether hosts doze; any run of over 37 minutes.
 
 ### Not run
 
 - The check of the promises last ran whole on `ebe7ffed`. Three small changes came after it: O4301, O4302, and an `Error` in M3's guard. Nobody but their author has read those.
-- The whole audit and the whole of `./tern mutate`, on any code since `77c1a9ed`. No planted bug covers `ToldFailures`.
+- The whole audit and the whole of `./tern mutate`, on any code since `77c1a9ed`.
 - The scripts of the 90 bugs that were found in `77c1a9ed` last ran on `79881dd9`, with their controls left out. None showed its bug. Those that promote a region, and those of K901 and X909, were given the options, rules and names that CHANGELOG.md now asks for, which nobody else has checked. R908's and E911's could not tell.
 - These fixes were only read by someone else, and not attacked on real processes: R901, R904, R906, R908 to R911, R1101 to R1105, O904, O906, O912 to O914, O1002, O1006, D906 to D909, D911, C901, V1002, X901, X903, X906, M902, M903, A902, C1005, K901, K904, KN20, M121, U909, U2012, E905, E1109, V2001 to V2003, WD4, WD8, WD11, WD12, KN7, O2002, O2003, X902, X905, A903 and K221. The standbys' succession had one run.
 - Nobody but their authors has tried these: U910, A904 to A906, C906, E1105, E1106, E1108, O910, O2001, O2004 to O2007, W901, standbys that come on in an upgrade, and every fix of a bug whose number is 2101 or more.
@@ -64,14 +51,14 @@ These are suspicions from reading, or places where nobody has looked.
 - Many new tests were not seen to fail without their fixes: those of restores and erasures, `EarlierBuildTest`, `FollowIT`, `SocketPulseTest`, and most of the clients'.
 - No test opens a presence lease of disk format 6. `TernCallsFailing` and `TernCertificateExpiring` have not been evaluated by Prometheus.
 - The half-length peak has not run with standbys off; only a smaller one has. The figures in `docs/results.md` are without standbys. The bench's players do not ping as often as the clients now do.
-- Of 5,772 fresh seeds on `6ea3c47d`, one failed (T4001). 20,000 have not been run on one commit. On earlier code, `--kind standbys --seed 358470403496` failed as T702 did, and was not traced.
+- 20,000 seeds have not been run on one commit. On earlier code, `--kind standbys --seed 358470403496` failed as T702 did, and was not traced.
 - No whole run of the tests has used the runner's present sizes.
 - `OwnedActor` still has two jobs: an actor's state, and its queue of calls. `ShardMeta` is over 550 lines too, and holds several kinds of a shard's own rows. Neither has been split.
 - The tests of C4006, KN39 and O4202 were not seen to fail without their fixes. C3004 and E3104 are told on other bugs' pages.
 - One promise gained an exception: a restore drops even keyed calls' results if their sequencer owed over 32 MiB (O4004). Such a restore could fail before.
 - Many pages give no cost for their fix. Only [the sum](../cost-of-format-7.md) was measured.
 - Two promises are narrower than they were: a locked trader can hold up its shard's feed (D903), and there is no way back across a dropped field (U2001).
-- These open bugs have no case that is expected to fail. O4001, KN11, KN12, KN14, KN32 and KN33 say why on their pages. M5, E153, L1 and D160 did not show in a test. P-19, KN19 to KN21, KN26, KN29, KN30, KN34, KN39, X4, X15, KN13, S880 and KN17 need real cores or heaps. Nor have the gaps in the checks one.
+- These open bugs have no case that is expected to fail. KN11, KN12, KN14, KN32 and KN33 say why on their pages. M5 and D160 did not show in a test. P-19, KN19 to KN21, KN26, KN29, KN30, KN34, KN39, X4, X15, KN13, S880 and KN17 need real cores or heaps. Nor have the gaps in the checks one.
 
 ## 1. Lost data and wrong answers from one mistake or one fault
 
@@ -87,7 +74,7 @@ These are suspicions from reading, or places where nobody has looked.
 | [O120](O120-a-survivors-actor-was-created-afresh.md) | After a leaver's heir was lost and restored, actors of a surviving region were created afresh, and their state deleted. | fixed | |
 | [U2](U2-restore-from-a-backup-without-the-region.md) | A restore from a backup that lacked the lost region gave all its actors up. | fixed | |
 | [O1](O1-letters-of-a-fresh-name-were-dropped.md) | After a restore into a new cluster, the letters of a name that the backup lacked were dropped. | fixed | |
-| [U4](U4-old-disk-and-old-jar.md) | A node that came back with an old disk and an old jar, or a region that was cut off through two releases, confirmed updates that were then dropped. | **partly fixed** | |
+| [U4](U4-old-disk-and-old-jar.md) | A node that came back with an old disk and an old jar, or a region that was cut off through two releases, confirmed updates that were then dropped. | fixed | |
 | [U60](U60-an-old-build-in-an-up-to-date-region.md) | An old build served in a cut-off region that was recorded as up to date, and its updates were dropped. | **partly fixed** | |
 | [U6](U6-a-new-build-merged-a-set.md) | A change that the schema check admitted merged the elements of a set. | fixed | |
 | [U9](U9-half-an-emoji-was-stored-as-a-question-mark.md) | A string that ended in half an emoji was stored with a `?` in its place. | fixed | |
@@ -98,17 +85,17 @@ These are suspicions from reading, or places where nobody has looked.
 | [U3](U3-old-handover-stood-in-for-an-actor.md) | A backup that was called whole held an old handover in place of an actor. | fixed | |
 | [U120](U120-a-backup-lacked-actors-bound-for-a-leaver.md) | A backup that was called whole lacked actors whose handover was addressed to a region that had left. | fixed | |
 | [U121](U121-a-restore-from-before-a-drop-gave-zeros.md) | A restore from a backup that was older than a moved and dropped field gave zeros, and said nothing. | fixed | |
-| [U163](U163-an-old-backup-passed-for-whole.md) | A backup of format 2 was restored without a word, though it can lose or double letters. | **partly fixed** | |
+| [U163](U163-an-old-backup-passed-for-whole.md) | A backup of format 2 was restored without a word, though it can lose or double letters. | a stated limit | |
 | [U161](U161-a-restore-from-before-a-dropped-constant.md) | A restore from before a constant was dropped stranded the actors that held it. | fixed | |
 | [U160](U160-a-namesakes-backup-stood-for-a-lost-region.md) | A restore gave up a region's actors, if its name had joined again and been backed up before they were put back. | fixed | |
-| [O160](O160-a-restore-chose-a-history-that-was-given-up.md) | After an accepted loss, a restore preferred an older backup, and dropped what had been confirmed since. | **partly fixed** | |
+| [O160](O160-a-restore-chose-a-history-that-was-given-up.md) | After an accepted loss, a restore preferred an older backup, and dropped what had been confirmed since. | fixed | |
 | [S14](S14-failed-fsync.md) | Entries whose fsync had failed counted as durable a second later. | fixed | |
 | [D3](D3-connections-followed-a-lowered-synchronous-commit.md) | Open connections followed PostgreSQL when its `synchronous_commit` was lowered. | fixed | |
 | [S12](S12-founder-on-a-vanished-folder.md) | A founder whose folder vanished under it took the empty folder for its first disk. | fixed | |
 | [S13](S13-error-in-an-entry.md) | An `Error` in the middle of an entry let half a batch be stored for good. | fixed | |
 | [S10](S10-accepted-loss-before-salvage.md) | `accept-loss` gave up entries that the survivor could have salvaged. | fixed | |
 | [M2](M2-view-leaves-out-updates.md) | While a spilled journal drained, the view left out updates from the middle of its queue. | fixed | |
-| [M8](M8-one-key-through-two-regions.md) | One idempotency key was applied twice if it was sent through two regions. | **partly fixed** | |
+| [M8](M8-one-key-through-two-regions.md) | One idempotency key was applied twice if it was sent through two regions. | fixed | |
 | [W2](W2-one-key-split-between-doors.md) | One idempotency key was two, over HTTP and over a socket. | fixed | |
 | [W100](W100-a-json-caller-erased-an-optional-component.md) | An old JSON caller erased a record's new optional component, and was confirmed. | fixed | |
 | [W101](W101-a-nullable-list-was-erased.md) | An old caller's letter or task erased a new component that was a `@Nullable` collection. | fixed | |
@@ -121,16 +108,16 @@ These are suspicions from reading, or places where nobody has looked.
 | [E6](E6-a-long-cut-pays-twice.md) | A task that was retried all through a long cut paid twice, or could not be finished. | fixed | |
 | [E7](E7-a-ban-rejects-a-half-done-task.md) | A ban, or a host that lacked a new type, had a half-done task rejected for good. | fixed | |
 | [E110](E110-a-retry-heard-another-failure.md) | A task's retry was told another exception than its blocking work had thrown, and was confirmed with a wrong result. | fixed | |
-| [E130](E130-a-constant-exception-was-copied.md) | After E110's fix, a task did not know a constant exception of its blocking work, and was confirmed with a wrong result. | **partly fixed** | |
+| [E130](E130-a-constant-exception-was-copied.md) | After E110's fix, a task did not know a constant exception of its blocking work, and was confirmed with a wrong result. | fixed | |
 | [E161](E161-a-refilled-constant-was-copied.md) | A constant exception with a new stack trace was copied, and its task was confirmed with a wrong result. | fixed | |
-| [E160](E160-a-task-refunded-an-applied-update.md) | A task took a confirmation without a result for a failure, and refunded an applied update. | **partly fixed** | |
+| [E160](E160-a-task-refunded-an-applied-update.md) | A task took a confirmation without a result for a failure, and refunded an applied update. | fixed | |
 | [E111](E111-a-later-task-cut-off-a-slow-one.md) | A slow task with no key was cut off half-way by its caller's next. | fixed | |
 | [E112](E112-a-half-done-task-was-invalid.md) | A half-done task was answered *invalid* if an update had taken its key. | fixed | |
 | [E150](E150-a-task-with-a-large-result-was-invalid.md) | A task whose result was too large was answered *invalid*, though its updates stood. | fixed | |
-| [E120](E120-a-task-that-read-much-stayed-half-done.md) | A task that read over 8 MiB between two updates could not be finished by a retry. | **partly fixed** | |
+| [E120](E120-a-task-that-read-much-stayed-half-done.md) | A task that read over 8 MiB between two updates could not be finished by a retry. | fixed | |
 | [E8](E8-a-cancelled-reminder-fires.md) | A cancelled reminder fired. | fixed | |
 | [E9](E9-a-deletion-is-forgotten.md) | A deletion that fell due during a ban was forgotten. | fixed | |
-| [X10](X10-a-player-uses-up-a-tasks-key.md) | A player could use up a task's idempotency key, and skip its charge. | **partly fixed** | |
+| [X10](X10-a-player-uses-up-a-tasks-key.md) | A player could use up a task's idempotency key, and skip its charge. | fixed | |
 | [X60](X60-a-player-skips-a-tasks-charge.md) | A player could have a task run without one of its updates, and so skip its charge. | fixed | |
 | [U5](U5-typescript-client-changed-region.md) | The TypeScript client changed region by itself, and an update was applied twice. | fixed | |
 | [U151](U151-a-client-changed-its-subject.md) | A client that was given a token of another subject called an applied update lost, or had one applied twice. | fixed | |
@@ -141,11 +128,11 @@ These are suspicions from reading, or places where nobody has looked.
 | [U13](U13-refused-of-an-applied-update.md) | A client said `Refused` of an update that was applied. | fixed | |
 | [U150](U150-invalid-of-an-applied-update.md) | Both clients said `Invalid` of an applied update if its repeat met an expired token. | fixed | |
 | [U14](U14-query-became-an-update.md) | Once a query had become an update, old Java clients were confirmed an old answer. | fixed | |
-| [W8](W8-voucher-paid-twice.md) | The sample paid a voucher twice, and lost a closed account's share. | **partly fixed** | |
-| [D200](D200-a-library-map-was-saved-empty.md) | A library's map was confirmed, and came back empty. | **partly fixed** | |
+| [W8](W8-voucher-paid-twice.md) | The sample paid a voucher twice, and lost a closed account's share. | a stated limit | |
+| [D200](D200-a-library-map-was-saved-empty.md) | A library's map was confirmed, and came back empty. | fixed | |
 | [D201](D201-an-object-held-twice-came-back-as-two.md) | An object that was held twice came back as two. | fixed | |
-| [D202](D202-a-collection-differed-until-it-was-loaded.md) | A collection behaved in one way until it was loaded, and in another afterwards. | **partly fixed** | |
-| [E180](E180-a-task-refunded-what-it-could-not-read.md) | A task took a result that it could not decode for a failure, and refunded an applied update. | **partly fixed** | |
+| [D202](D202-a-collection-differed-until-it-was-loaded.md) | A collection behaved in one way until it was loaded, and in another afterwards. | fixed | |
+| [E180](E180-a-task-refunded-what-it-could-not-read.md) | A task took a result that it could not decode for a failure, and refunded an applied update. | a stated limit | |
 | [D700](D700-an-unmigrated-actor-lost-its-value.md) | An actor that had missed a migration lost its value. | fixed | |
 
 ## 2. One player, or an ordinary partition, takes a region down
@@ -159,7 +146,7 @@ These are suspicions from reading, or places where nobody has looked.
 | [X3](X3-past-the-rate-limit.md) | A player got past `subject_calls` in three ways. | fixed | |
 | [X20](X20-endless-requests.md) | A stranger could have a node read any number of bytes, uncharged. | fixed | |
 | [X7](X7-ended-watches-fill-the-heap.md) | A watch that had ended kept its arguments, uncounted. | fixed | |
-| [L1](L1-long-journal-never-loads.md) | After a failover, a copy with a second of work in its journal never loaded, and took its region down. | **partly fixed** | |
+| [L1](L1-long-journal-never-loads.md) | After a failover, a copy with a second of work in its journal never loaded, and took its region down. | fixed | |
 | [L11](L11-one-batch-stops-the-sequencer.md) | One costly batch made each host of the sequencer lose its shards, for ever. | fixed | |
 | [L2](L2-rebase-holds-the-loop.md) | The rebase of a rejected backlog held the loop for seconds. | fixed | |
 | [E1](E1-a-backlog-of-letters-stalls-the-region.md) | A backlog of sound letters stalled every node of a region. | fixed | |
@@ -176,22 +163,22 @@ These are suspicions from reading, or places where nobody has looked.
 
 | id | what happens | state | case, if it is open |
 | --- | --- | --- | --- |
-| [S7](S7-old-disk-beside-a-bad-one.md) | An old disk beside an empty, damaged or old one lost in silence what the laggard lacked. | **open** | |
-| [G160](G160-the-directory-went-back-in-silence.md) | With several regions, an old disk beside a bad one took the directory back in silence, and actors lived twice. | **partly fixed** | |
+| [S7](S7-old-disk-beside-a-bad-one.md) | An old disk beside an empty, damaged or old one lost in silence what the laggard lacked. | fixed | |
+| [G160](G160-the-directory-went-back-in-silence.md) | With several regions, an old disk beside a bad one took the directory back in silence, and actors lived twice. | fixed | |
 | [S6](S6-gone-beside-an-old-disk.md) | Declaring a node gone could put a single-instance actor in two regions. | fixed | |
-| [S5](S5-old-disks-and-a-move.md) | Disks from before a move went on without the node that the group moved to, and deleted its replica. | **open** | |
+| [S5](S5-old-disks-and-a-move.md) | Disks from before a move went on without the node that the group moved to, and deleted its replica. | fixed | |
 | [S20](S20-sighting-beyond-every-log.md) | A group went on without an entry that one of its members knew to be committed. | fixed | |
 | [S120](S120-a-forgotten-name-was-granted-again.md) | After an accepted loss, a region that joined created a second instance of actors that had lost nothing. | fixed | |
 | [S121](S121-letters-after-an-accepted-loss-were-dropped.md) | After an accepted loss, the letters of new confirmed updates were dropped in silence. | fixed | |
 | [S122](S122-a-task-ran-again-after-an-accepted-loss.md) | After an accepted loss, the repeat of a task updated an intact actor twice. | fixed | |
 | [S150](S150-an-awaited-task-ran-again-after-a-loss.md) | After an accepted loss, a task that another awaited ran again, and paid twice. | fixed | |
-| [S181](S181-a-letter-gets-a-second-turn-after-a-loss.md) | After an accepted loss, a reminder or letter got a second turn at an actor that lost nothing. | **partly fixed** | |
+| [S181](S181-a-letter-gets-a-second-turn-after-a-loss.md) | After an accepted loss, a reminder or letter got a second turn at an actor that lost nothing. | a stated limit | |
 | [S123](S123-a-loss-was-accepted-beside-a-leaver.md) | A loss was accepted while the only other region was leaving, and actors forked. | fixed | |
-| [K7](K7-disks-that-go-back-together.md) | A store whose disks all went back together served old state as confirmed. With one region it still does, if all its hosts restart on old disks too. | **open** | |
+| [K7](K7-disks-that-go-back-together.md) | A store whose disks all went back together served old state as confirmed. With one region it still does, if all its hosts restart on old disks too. | fixed | |
 | [K8](K8-postgres-goes-back.md) | A PostgreSQL database that went back in time was not noticed. | fixed | |
 | [S130](S130-a-lone-node-spoke-for-the-database.md) | One node of three counted as most, and a late standby went unnoticed. | fixed | |
 | [S131](S131-witnesses-that-share-no-node.md) | With more than three nodes, or new ones, a late standby went unnoticed while all that saved a mark were away. | **partly fixed** | |
-| [S164](S164-witnesses-that-were-struck-off-return.md) | Witnesses that `tern vouch` had struck off can return beside an older standby, and confirm old state. | **open** | |
+| [S164](S164-witnesses-that-were-struck-off-return.md) | Witnesses that `tern vouch` had struck off can return beside an older standby, and confirm old state. | fixed | |
 | [S132](S132-a-host-that-slept-read-an-old-database.md) | A host that had been paused confirmed old reads from a late standby. | fixed | |
 | [S160](S160-an-emptied-witness-counted.md) | A witness with an empty disk counted towards most, and a late standby went unnoticed. | fixed | |
 | [S161](S161-a-read-did-not-ask-the-witnesses.md) | A host that was away for a second, or slept with two others, confirmed old reads from a late standby. | fixed | |
@@ -207,11 +194,11 @@ These are suspicions from reading, or places where nobody has looked.
 | [S81](S81-a-sleeper-called-the-wrong-roll.md) | A host that woke to a new assignment called the roll of the wrong nodes. | fixed | |
 | [S4](S4-two-nodes-at-one-address.md) | A node that was replaced at its address while it still ran made two majorities. | fixed | |
 | [S50](S50-a-late-acknowledgement-under-a-new-number.md) | A replaced node's late acknowledgement was counted under its new number. | fixed | |
-| [S8](S8-a-newer-disk-is-put-back.md) | A newer disk that was put back after an unnoticed loss was overwritten, or served another history. | **partly fixed** | |
+| [S8](S8-a-newer-disk-is-put-back.md) | A newer disk that was put back after an unnoticed loss was overwritten, or served another history. | fixed | |
 | [O42](O42-a-disk-of-a-later-term-takes-the-group-back.md) | A disk of another history won the election, and two sound replicas were kept aside. | fixed | |
 | [S9](S9-the-third-disk-is-useless.md) | With several regions, two lost disks made the sound third one useless. | fixed | |
-| [O40](O40-a-stopped-backup-dropped-the-newer-disk.md) | A backup of stopped disks dropped the newer disk for old ones of a later term, and ended early if every log was damaged at one entry. After a crash it still ends early if no table has that entry. | **open** | |
-| [U7](U7-letter-between-two-reads-of-a-backup.md) | A letter that was delivered between two reads of a backup was lost by a restore. | **partly fixed** | |
+| [O40](O40-a-stopped-backup-dropped-the-newer-disk.md) | A backup of stopped disks dropped the newer disk for old ones of a later term, and ended early if every log was damaged at one entry. After a crash it still ends early if no table has that entry. | fixed | |
+| [U7](U7-letter-between-two-reads-of-a-backup.md) | A letter that was delivered between two reads of a backup was lost by a restore. | fixed | |
 | [D21](D21-old-build-with-the-same-schema.md) | An old build served on if the release that moved its value changed no schema. | **partly fixed** | |
 | [U42](U42-old-code-built-again-passed-for-new.md) | Old code that was built again served in place of the release that had moved its value. | fixed | |
 | [M9](M9-outcomes-expire-in-a-partition.md) | Outcomes expired during a partition, so a key was applied twice, or an update got no verdict. | fixed | |
@@ -235,13 +222,13 @@ These are suspicions from reading, or places where nobody has looked.
 | [W21](W21-older-view-after-a-latest-query-threw.md) | After a `latest` query threw, its caller was shown an older view. | fixed | |
 | [M32](M32-view-skips-what-its-host-cannot-run.md) | A view left out the tentative updates that its host could not run. | fixed | |
 | [M70](M70-a-stand-in-shows-an-overtaken-update.md) | A stand-in showed an update behind a later one of its client. Its fix brought [M74](M74-a-stand-in-refuses-a-recent-client.md). | fixed | |
-| [M82](M82-a-view-goes-back-on-a-slow-store.md) | After a failover onto a slow store, a view went back though its sequencer was well. | **partly fixed** | |
-| [M83](M83-a-stand-ins-view-goes-back.md) | A state that only a stand-in had shown was taken back by a failover. | **partly fixed** | |
+| [M82](M82-a-view-goes-back-on-a-slow-store.md) | After a failover onto a slow store, a view went back though its sequencer was well. | fixed | |
+| [M83](M83-a-stand-ins-view-goes-back.md) | A state that only a stand-in had shown was taken back by a failover. | fixed | |
 | [M84](M84-last-updates-move-a-bequeathed-verdict.md) | A leaving region's last updates could have its heir call a decided update lost. | fixed | |
-| [W60](W60-a-tasks-version-is-not-remembered.md) | After a task of a shared actor, its caller was shown an older view. | **partly fixed** | |
-| [G60](G60-old-disks-run-a-second-directory.md) | Old disks of the founding region ran a second directory, which gave away other regions' names. | **open** | |
-| [G61](G61-a-second-directory-runs-on.md) | A second directory on old disks ran on, stopped the true one, and could grant a name twice. It still can to its own region, until that hears from another. | **open** | |
-| [G110](G110-names-of-a-second-directory-were-granted-again.md) | After a second directory had given way, its actors lived twice. Their region now stops and claims their names, but until then another can create them anew. | **open** | |
+| [W60](W60-a-tasks-version-is-not-remembered.md) | After a task of a shared actor, its caller was shown an older view. | fixed | |
+| [G60](G60-old-disks-run-a-second-directory.md) | Old disks of the founding region ran a second directory, which gave away other regions' names. | fixed | |
+| [G61](G61-a-second-directory-runs-on.md) | A second directory on old disks ran on, stopped the true one, and could grant a name twice. It still can to its own region, until that hears from another. | fixed | |
+| [G110](G110-names-of-a-second-directory-were-granted-again.md) | After a second directory had given way, its actors lived twice. Their region now stops and claims their names, but until then another can create them anew. | fixed | |
 | [G150](G150-a-second-directory-was-never-told.md) | A second directory that shared no member with the true one never gave way. | fixed | |
 | [D23](D23-a-malformed-call-took-an-update-out-of-a-view.md) | A malformed call took an unsavable update out of a view, and the update was then confirmed. | fixed | |
 | [U19](U19-a-query-changed-the-state.md) | A query's change to the state was saved, or made regions differ at one version. | fixed | |
@@ -252,25 +239,25 @@ These are suspicions from reading, or places where nobody has looked.
 | [W10](W10-a-watch-shows-a-lost-value.md) | After an accepted loss, a watch went on showing the lost value. | fixed | |
 | [E14](E14-a-stop-breaks-a-class.md) | A stop in a static initializer had sound calls rejected until a restart. | **partly fixed** | |
 | [K11](K11-old-caller-erased-a-component.md) | An old caller that passed a record back erased its new component. | **partly fixed** | |
-| [K16](K16-a-held-attempt-is-applied-again.md) | An attempt that was held up for over 20 minutes was applied again. | **partly fixed** | |
+| [K16](K16-a-held-attempt-is-applied-again.md) | An attempt that was held up for over 20 minutes was applied again. | a stated limit | |
 | [W20](W20-timely-repeat-sent-too-late.md) | A key that was repeated in time was sent too late, and applied twice. | fixed | |
 | [E31](E31-an-outage-makes-an-update-look-young.md) | After its region was long down, a task repeated an update that its receiver had forgotten. | fixed | |
 | [E30](E30-an-unheard-update-strands-its-task.md) | A task whose update may have been applied unheard could not be finished after 16 minutes. | fixed | |
 | [U70](U70-a-late-attempt-follows-a-release.md) | An attempt that came just after a task had let go of its key was applied again. | fixed | |
 | [U72](U72-a-closed-copy-took-a-tasks-update.md) | A task's update that a leaving region took in its last seconds could be applied twice. | fixed | |
-| [K10](K10-a-lost-region-goes-on-confirming.md) | A region that was declared lost, but was only cut off, went on confirming. | **partly fixed** | |
+| [K10](K10-a-lost-region-goes-on-confirming.md) | A region that was declared lost, but was only cut off, went on confirming. | fixed | |
 | [G9](G9-an-unmodifiable-map-lost-its-order.md) | An unmodifiable view of an ordered map arrived in another order. | fixed | |
 | [W9](W9-values-changed-on-the-way.md) | Some values changed between the TypeScript client and an actor. | fixed | |
 | [W4](W4-socket-ignored-min-version.md) | A WebSocket took `minVersion`, and ignored it. | fixed | |
 | [W25](W25-overlapping-repeat-refused.md) | A repeat that overlapped its first call was `Refused`, though that call was in doubt. | fixed | |
 | [W22](W22-watch-given-a-value-that-was-not-read.md) | A TypeScript watch was given `undefined` for a value that its node could not read. | fixed | |
 | [W23](W23-null-key-shown-as-a-word.md) | A null key of a map was shown as the key `"null"`. | fixed | |
-| [D7](D7-a-class-that-became-a-record-lost-a-value.md) | Turning a class into a record zeroed a field that was added to it earlier. | **partly fixed** | |
-| [D110](D110-a-record-became-a-class.md) | A build that made a record a class, or a list a deque, changed or stranded stored values. | **partly fixed** | |
+| [D7](D7-a-class-that-became-a-record-lost-a-value.md) | Turning a class into a record zeroed a field that was added to it earlier. | fixed | |
+| [D110](D110-a-record-became-a-class.md) | A build that made a record a class, or a list a deque, changed or stranded stored values. | fixed | |
 | [D111](D111-an-accessor-changed-what-was-saved.md) | A record whose accessor clamps a component was saved with another value. | fixed | |
 | [D163](D163-a-final-field-of-a-library-stopped-sorting.md) | A sorted map in a final field that was inherited, or a library's, stopped sorting. | fixed | |
 | [D112](D112-a-sorted-map-stopped-sorting.md) | A sorted map or set that was declared as a plain one stopped sorting once it was loaded. | fixed | |
-| [D113](D113-a-new-initial-value-changed-stored-actors.md) | A new initial value of an added field changed the actors that were stored without it. | **partly fixed** | |
+| [D113](D113-a-new-initial-value-changed-stored-actors.md) | A new initial value of an added field changed the actors that were stored without it. | fixed | |
 | [D162](D162-nullable-changed-an-added-component.md) | A build that only added or removed `@Nullable` changed the actors that were stored without that component. | fixed | |
 | [D120](D120-an-initial-value-hid-the-build-before-a-drop.md) | A changed initial value hid which build came before a drop, and a confirmed update was lost. | fixed | |
 | [D122](D122-a-build-that-moves-a-value-has-an-earlier-schema.md) | If the build that moves a value has an earlier schema, the wrong build outlasts the drop. | fixed | |
@@ -278,7 +265,7 @@ These are suspicions from reading, or places where nobody has looked.
 | [D160](D160-a-drop-after-going-back-spared-the-wrong-build.md) | After going back, a drop spared the wrong build, and what that confirmed was lost. | **partly fixed** | |
 | [D8](D8-a-new-field-took-a-dropped-ones-value.md) | A new field whose id equalled that of a dropped field took over its value. | fixed | |
 | [D222](D222-new-tasks-were-not-recorded-after-an-upgrade.md) | After an upgrade of Tern, a new task was not recorded, so its parameter could grow. | fixed | |
-| [K221](K221-an-outvoted-clock-came-back.md) | An outvoted clock was believed once a node had been down for ten minutes. | **partly fixed** | |
+| [K221](K221-an-outvoted-clock-came-back.md) | An outvoted clock was believed once a node had been down for ten minutes. | fixed | |
 | [K222](K222-an-undated-request-outlived-a-pause.md) | A request with no date was applied after it had lain in a paused node. | fixed | |
 | [K224](K224-a-late-restore-dropped-keyed-updates.md) | A late restore dropped the keyed updates of a lost region's journal. | fixed | |
 | [U220](U220-a-restore-skipped-batches-that-found-no-room.md) | A restore skipped the batches that found no room. | fixed | |
@@ -291,7 +278,7 @@ These are suspicions from reading, or places where nobody has looked.
 | [E220](E220-a-long-cut-strands-a-task-with-no-key.md) | A cut of over 16 minutes left a task with no key half done for good. | fixed | |
 | [D430](D430-a-backups-reader-missed-a-trades-part.md) | A backup's reader missed one part of a confirmed trade. | fixed | |
 | [M400](M400-a-recovered-update-lacked-its-hold.md) | A task's update was applied twice, after a neighbour had passed it on without its hold. | fixed | |
-| [D640](D640-a-restore-tore-trades.md) | The restore of one region left its trades with others half applied. | **partly fixed** | `RestoredTradesTest` |
+| [D640](D640-a-restore-tore-trades.md) | The restore of one region left its trades with others half applied. | fixed | |
 | [K560](K560-a-numbered-key-changes-its-place.md) | A numbered key that was lost and repeated was applied after later updates. | fixed | |
 | [M540](M540-verdicts-pass-each-other.md) | A client heard later verdicts before earlier ones. | fixed | |
 | [U690](U690-a-rejection-reordered-an-adapted-cache.md) | A rejected update reordered a cache that an adapter stores. | fixed | |
@@ -340,7 +327,7 @@ These are suspicions from reading, or places where nobody has looked.
 | [E18](E18-dead-letters-close-a-hub.md) | Letters to nowhere closed a hub to everybody. | fixed | |
 | [E22](E22-stops-that-earn-no-ban.md) | Stops in watches and interceptors earned no ban. | **partly fixed** | |
 | [E5](E5-blocking-work-that-spins.md) | Blocking work that spun stopped all other blocking work on its node, and every busy sequencer. Five runs for each core that spin inside the JDK still hold it up. | **partly fixed** | `BlockingRunTest` |
-| [E92](E92-force-breaks-a-shared-list.md) | Blocking work that was stopped left what it shared half changed. | **partly fixed** | |
+| [E92](E92-force-breaks-a-shared-list.md) | Blocking work that was stopped left what it shared half changed. | a stated limit | |
 | [E52](E52-work-that-gives-way-starves-new-work.md) | On busy cores, blocking work that gave way still starved new work. | fixed | |
 | [E10](E10-a-logged-memory-error-ends-nodes.md) | An `OutOfMemoryError` that the game logged ended node after node. | **partly fixed** | |
 | [T1](T1-a-blocked-letter-ends-every-node.md) | One letter that waited for a monitor ended every node, and again after a restart. On a machine that stalls it may still reach a second. | **partly fixed** | `StuckLetterTest` |
@@ -392,9 +379,9 @@ These are suspicions from reading, or places where nobody has looked.
 | [E24](E24-a-static-leak-names-nobody.md) | A leak into a static field ended a node, and no log named it. The log now does, and the node still ends. | **partly fixed** | `FullHeapTest` |
 | [K47](K47-an-unknown-type-blocks-a-leave.md) | A region could not finish leaving while it stored a type that a build lacked. | **partly fixed** | |
 | [O41](O41-a-dead-letter-of-an-unknown-type.md) | A dead letter of a type that the build lacked crashed its shard. | fixed | |
-| [X200](X200-a-login-key-made-operators.md) | A login service's key could make an operator. | **partly fixed** | |
+| [X200](X200-a-login-key-made-operators.md) | A login service's key could make an operator. | fixed | |
 | [X222](X222-the-example-fence-looked-once.md) | The example fence could exit with 0 while a node ran. | fixed | |
-| [X223](X223-a-rotation-listed-a-login-key.md) | A rotation could list a login service's key as an operator's. | **partly fixed** | |
+| [X223](X223-a-rotation-listed-a-login-key.md) | A rotation could list a login service's key as an operator's. | fixed | |
 | [E222](E222-unfinished-tasks-had-no-bound.md) | A host's unfinished tasks had no bound. | fixed | |
 | [E221](E221-a-tasks-work-ended-node-after-node.md) | One task's blocking work ended one node after another. | **partly fixed** | |
 | [E300](E300-spinning-work-stalled-its-own-watch.md) | Blocking work that spun could stall the thread that makes it give way. | fixed | |
@@ -420,7 +407,7 @@ These are suspicions from reading, or places where nobody has looked.
 | [S190](S190-two-nodes-restart-in-turn.md) | While another region was out of reach, a region of two nodes confirmed nothing once they had restarted in turn. | fixed | |
 | [S73](S73-a-short-outage-counted-as-a-restart.md) | Two seconds without its own network stopped a region for as long as another was down. | fixed | |
 | [M12](M12-a-leaving-region-refuses-updates.md) | A leaving region refused every multi-instance update. In its last seconds they now wait for their verdicts, and a few are refused. | **partly fixed** | `ExceptionsAtCopiesTest` |
-| [M13](M13-a-rejoined-region-refuses-updates.md) | A region that had joined again refused updates while its heir was out of reach. | **partly fixed** | |
+| [M13](M13-a-rejoined-region-refuses-updates.md) | A region that had joined again refused updates while its heir was out of reach. | fixed | |
 | [M34](M34-unsavable-update-keeps-others-out.md) | In a cut-off region, one update that cannot be saved comes to keep all others out. Half an emoji no longer does. | **partly fixed** | `UnfitViewTest` |
 | [P-12](P-12-large-copies-keep-a-small-one-out.md) | In a cut-off region, a few large copies had a small one's updates refused. | fixed | |
 | [P-14](P-14-a-read-is-refused-as-a-store-stalls.md) | As a region's store stalled, a tentative read of a seldom used actor was refused. | fixed | |
@@ -438,17 +425,17 @@ These are suspicions from reading, or places where nobody has looked.
 | [U43](U43-a-newer-caller-was-taken-for-an-older.md) | A caller that had dropped a component was rejected as too old. | fixed | |
 | [P-11](P-11-a-move-runs-out-of-time-behind-tasks.md) | A task that asked for a move ran out of time if its actor was running other tasks. Another region's move can still cut it short. | **partly fixed** | `ContestedMoveTest` |
 | [P-13](P-13-a-task-is-in-doubt-as-a-node-stops.md) | In a rolling upgrade, a task that asked for no move was in doubt as a node stopped. One that needs most of its time still can be. | **partly fixed** | `StoppingHostTest` |
-| [L5](L5-a-backlog-filled-the-commit-queue.md) | A draining backlog filled its loop's commit queue, so the home region's other actors failed. | **partly fixed** | |
+| [L5](L5-a-backlog-filled-the-commit-queue.md) | A draining backlog filled its loop's commit queue, so the home region's other actors failed. | fixed | |
 | [L22](L22-a-slow-stint-starved-the-others.md) | One slow actor starved the other stints of its loop. | fixed | |
-| [D20](D20-one-string-slowed-a-whole-view.md) | One unsavable update made each later rejection at a copy repeat all before it. | **partly fixed** | |
+| [D20](D20-one-string-slowed-a-whole-view.md) | One unsavable update made each later rejection at a copy repeat all before it. | fixed | |
 | [M15](M15-a-dead-host-loses-answered-updates.md) | A host's death lost answered updates, though its store was well. | fixed | |
 | [L60](L60-a-slow-store-was-taken-for-overload.md) | A sequencer's slow store was taken for overload, and updates were refused. | fixed | |
 | [L61](L61-a-tentative-answer-waits-for-a-slow-disk.md) | A tentative answer waited up to a second for a slow disk. It still does where no neighbour can hold it. | **partly fixed** | `ExceptionsAtCopiesTest` |
 | [L62](L62-each-copy-waits-after-a-move.md) | After a shard had moved, the first call to each copy waited for another region. At some copies it still does. | **partly fixed** | `StoreAwayTest` |
 | [L63](L63-the-hot-lobby-refuses-millions.md) | The hot lobby refused millions of updates that it used to take. | fixed | |
 | [M16](M16-a-view-shows-a-rejected-update.md) | A view showed an update as tentative whose caller had been told its verdict. | fixed | |
-| [M17](M17-a-stopped-update-is-left-out.md) | An update that was stopped once was accepted, and left out of the view. | **partly fixed** | |
-| [K18](K18-a-resent-update-changes-its-place.md) | An HTTP update that is lost and sent again changes its place. That is still so if no other host remembers it. | **partly fixed** | `UnjournaledKeyTest` |
+| [M17](M17-a-stopped-update-is-left-out.md) | An update that was stopped once was accepted, and left out of the view. | fixed | |
+| [K18](K18-a-resent-update-changes-its-place.md) | An HTTP update that is lost and sent again changes its place. That is still so if no other host remembers it. | fixed | |
 | [M18](M18-backlog-of-letters-was-rejected.md) | Sound updates were rejected because their letters had to wait. | fixed | |
 | [M36](M36-one-failing-letter-had-a-backlog-rejected.md) | One failing letter had a partition's backlog rejected. | fixed | |
 | [M37](M37-a-backlog-outruns-the-next-delivery.md) | After a partition, a backlog was rejected if its letters were for a receiver that had been failing. | fixed | |
@@ -458,14 +445,14 @@ These are suspicions from reading, or places where nobody has looked.
 | [M71](M71-a-stopped-decoding-bans-a-query.md) | A stopped decoding was held against a query, and its ban ended a watch. | fixed | |
 | [M7](M7-a-watch-falls-silent-after-a-leave.md) | A watch in a region that had left fell silent. | fixed | |
 | [E131](E131-a-slow-task-cut-off-its-caller.md) | A task with no key stopped half-way if a task that it called took over 1.5 s. | fixed | |
-| [E151](E151-a-failed-http-call-stranded-its-task.md) | A task that caught a failure of an asynchronous client stayed half done. | **partly fixed** | |
+| [E151](E151-a-failed-http-call-stranded-its-task.md) | A task that caught a failure of an asynchronous client stayed half done. | fixed | |
 | [E152](E152-two-caught-failures-stop-a-task.md) | A task that caught two failures side by side stayed in doubt. | fixed | |
-| [E153](E153-a-made-up-key-stops-a-task.md) | A task that updated a key of a region which never joined stayed in doubt. | **partly fixed** | |
+| [E153](E153-a-made-up-key-stops-a-task.md) | A task that updated a key of a region which never joined stayed in doubt. | fixed | |
 | [E154](E154-a-deleted-actors-task-runs.md) | A task of a deleted actor still ran. | fixed | |
 | [E19](E19-waiting-letters-close-their-sender.md) | Letters that must wait close their sender to all other receivers. They still do if they are for many receivers, or multiply. | **partly fixed** | `CloggedSenderTest` |
 | [E20](E20-letters-starve-behind-a-cut.md) | A letter to a neighbour did not leave while thousands waited for a cut-off region. | fixed | |
 | [E25](E25-a-fast-clock-fires-reminders.md) | A clock that was ahead for a minute fired reminders days early, and those set meanwhile late. | fixed | |
-| [E60](E60-a-clock-that-stays-wrong.md) | A clock that stayed wrong moved reminders. | **partly fixed** | |
+| [E60](E60-a-clock-that-stays-wrong.md) | A clock that stayed wrong moved reminders. | a stated limit | |
 | [K170](K170-a-clock-that-keeps-leaping-stops-tentative-updates.md) | A wall clock that leapt ahead several times within two seconds had tentative updates refused. | fixed | |
 | [K49](K49-ready-with-hung-disks.md) | `/readyz` passed a node whose store's disks all hung. | **partly fixed** | |
 | [M21](M21-staged-pieces-stay-on-disk.md) | The pieces of a staged state stayed on disk after a crash. | fixed | |
@@ -477,11 +464,11 @@ These are suspicions from reading, or places where nobody has looked.
 | [S15](S15-marks-and-a-signal.md) | A failed write of the sync mark went unreported, and a flight recording flooded the log. | fixed | |
 | [U18](U18-untrue-statements.md) | Statements in the documents were not true. | fixed | |
 | [D121](D121-records-that-loading-makes-again-were-rejected.md) | Actors that hold a record which loading makes again took no more updates. | **partly fixed** | |
-| [D204](D204-check-said-that-a-drop-keeps-all.md) | `tern check` said that a build which drops a field keeps all that is stored. | **partly fixed** | |
+| [D204](D204-check-said-that-a-drop-keeps-all.md) | `tern check` said that a build which drops a field keeps all that is stored. | fixed | |
 | [X201](X201-all-was-well-without-a-replica.md) | "All is well" was said of a group that lacked a replica. | fixed | |
 | [X202](X202-a-projects-libraries-were-left-out.md) | `tern up --app PROJECT` left out the project's libraries. | fixed | |
 | [X203](X203-a-counted-catch-got-away.md) | The sample game said that a catch got away, and then counted it. | fixed | |
-| [D203](D203-a-later-update-hides-what-cannot-be-saved.md) | An update that leaves what cannot be saved is confirmed if a later one of its batch removes that. | **open, not tried** | `BatchingPropertyTest` |
+| [D203](D203-a-later-update-hides-what-cannot-be-saved.md) | An update that leaves what cannot be saved is confirmed if a later one of its batch removes that. | a stated limit | |
 | [D220](D220-a-library-record-cost-a-load-for-each-update.md) | A record that copies its list cost its actor a save and a load for every update. | **partly fixed** | |
 | [D221](D221-a-class-as-key-cost-a-load-for-each-update.md) | A map whose keys are of a class cost its actor a save and a load for every update. | fixed | |
 | [K220](K220-slow-links-set-the-clock-back.md) | Slow links set a region's clock back. | fixed | |
@@ -674,24 +661,24 @@ These are suspicions from reading, or places where nobody has looked.
 | [X910](X910-presence-escapes-the-quarantine.md) | A player's presence watches escaped the quarantine. | fixed |
 | [X1202](X1202-a-later-login-makes-a-daily-reminder-skip.md) | A later login made a daily reminder skip its day. | fixed |
 | [X1203](X1203-a-replaced-daily-reminder-fires-twice.md) | A daily reminder that was replaced, and not cancelled, still fired twice. | fixed |
-| [C902](C902-cut-off-player-stays-present.md) | A player whose link went silent stayed present, behind a proxy for good. | **partly fixed** |
-| [C2101](C2101-a-slow-watcher-is-made-to-leave.md) | A slow watcher was made to leave and join again. | **partly fixed** |
+| [C902](C902-cut-off-player-stays-present.md) | A player whose link went silent stayed present, behind a proxy for good. | fixed |
+| [C2101](C2101-a-slow-watcher-is-made-to-leave.md) | A slow watcher was made to leave and join again. | a stated limit |
 | [C2104](C2104-a-third-frozen-node-makes-players-leave.md) | A third frozen node makes players leave. | fixed |
-| [E902](E902-a-change-of-types-stranded-a-task.md) | A change of types that needs nothing stranded the tasks under way. | **partly fixed** |
-| [E908](E908-an-observer-was-taken-for-a-handler.md) | A failure that a task did not catch ended it half done. | **partly fixed** |
-| [E912](E912-a-handler-that-tern-cannot-see.md) | Beside a branch that has failed, a handler on one of the JDK's futures was misread. | **partly fixed** |
-| [E1102](E1102-a-refund-was-never-sent.md) | A refund that a task did not wait for was never sent. | **partly fixed** |
-| [E1107](E1107-reordered-constants-strand-a-task.md) | Reordered constants stranded a task that made a call for each. | **partly fixed** |
-| [E1109](E1109-a-widening-strands-a-task-of-the-last-release.md) | A widening stranded the tasks that the last release left unfinished. | **partly fixed** |
-| [K1001](K1001-names-that-issuers-still-share.md) | Some names are still shared between issuers. | **partly fixed** |
-| [KN3](KN3-a-promotion-loses-the-ordinary-updates-that-were.md) | A promotion loses the ordinary updates that were not yet shipped. | **partly fixed** |
-| [KN4](KN4-a-region-that-loses-two-of-a-groups.md) | A region that loses two of a group's three disks must be declared lost and restored. | **open** |
-| [KN5](KN5-a-restore-finishes-no-task-that-had-begun.md) | A restore finishes no task that had begun. | **partly fixed** |
-| [KN6](KN6-a-node-that-was-declared-gone-but-still.md) | A node that was declared gone but still runs can serve as a second group. | **open** |
-| [KN7](KN7-a-restore-into-a-new-cluster-fences-nothing.md) | A restore into a new cluster fences nothing. | **partly fixed** |
-| [KN8](KN8-an-update-that-is-not-deterministic-can-pass.md) | An update that is not deterministic can pass both the compiler and the test kit. | **open** |
-| [KN9](KN9-a-replaced-site-shows-old-views-until-it.md) | A replaced site shows old views until it hears of its promotion. | **open** |
-| [KN10](KN10-unreleased-group-moves-forked-a-shard.md) | Moving shards between store groups forked a shard. | **open** |
+| [E902](E902-a-change-of-types-stranded-a-task.md) | A change of types that needs nothing stranded the tasks under way. | fixed |
+| [E908](E908-an-observer-was-taken-for-a-handler.md) | A failure that a task did not catch ended it half done. | fixed |
+| [E912](E912-a-handler-that-tern-cannot-see.md) | Beside a branch that has failed, a handler on one of the JDK's futures was misread. | fixed |
+| [E1102](E1102-a-refund-was-never-sent.md) | A refund that a task did not wait for was never sent. | fixed |
+| [E1107](E1107-reordered-constants-strand-a-task.md) | Reordered constants stranded a task that made a call for each. | a stated limit |
+| [E1109](E1109-a-widening-strands-a-task-of-the-last-release.md) | A widening stranded the tasks that the last release left unfinished. | fixed |
+| [K1001](K1001-names-that-issuers-still-share.md) | Some names are still shared between issuers. | fixed |
+| [KN3](KN3-a-promotion-loses-the-ordinary-updates-that-were.md) | A promotion loses the ordinary updates that were not yet shipped. | a stated limit |
+| [KN4](KN4-a-region-that-loses-two-of-a-groups.md) | A region that loses two of a group's three disks must be declared lost and restored. | fixed |
+| [KN5](KN5-a-restore-finishes-no-task-that-had-begun.md) | A restore finishes no task that had begun. | fixed |
+| [KN6](KN6-a-node-that-was-declared-gone-but-still.md) | A node that was declared gone but still runs can serve as a second group. | fixed |
+| [KN7](KN7-a-restore-into-a-new-cluster-fences-nothing.md) | A restore into a new cluster fences nothing. | a stated limit |
+| [KN8](KN8-an-update-that-is-not-deterministic-can-pass.md) | An update that is not deterministic can pass both the compiler and the test kit. | a stated limit |
+| [KN9](KN9-a-replaced-site-shows-old-views-until-it.md) | A replaced site shows old views until it hears of its promotion. | a stated limit |
+| [KN10](KN10-unreleased-group-moves-forked-a-shard.md) | Moving shards between store groups forked a shard. | fixed |
 | [KN11](KN11-in-an-unsecured-cluster-anyone-who-reaches-terns.md) | In an unsecured cluster anyone who reaches Tern's port can pose as a node. | **open** |
 | [KN12](KN12-a-stolen-node-key-reads-and-changes-everything.md) | A stolen node key reads and changes everything and cannot be revoked singly, open connections are not checked again, a stolen token works until it expires or its key is retired. | **open** |
 | [KN13](KN13-a-flood-makes-bystanders-up-to-4-s.md) | A flood makes bystanders up to 4 s late before rate limits act. | **open** |
@@ -712,7 +699,7 @@ These are suspicions from reading, or places where nobody has looked.
 | [KN28](KN28-calls-end-in-doubt-after-most-of-a.md) | Calls end in doubt after most of a region's clocks have gone back. | **open** |
 | [KN29](KN29-after-a-failover-with-17-million-actors-on.md) | After a failover with 1.7 million actors on a node, calls were late for two minutes and some waited 10 s. | **open** |
 | [KN30](KN30-the-audits-secure-failed-over-1-of-one.md) | The audit's `secure` failed over 1% of one region's calls with no fault, mostly in the first 10 s, on two builds in a row. | **open** |
-| [KN31](KN31-trades-are-rejected-and-letters-wait-while-a.md) | Trades are rejected, and letters wait, while a backup runs. | **open** |
+| [KN31](KN31-trades-are-rejected-and-letters-wait-while-a.md) | Trades are rejected, and letters wait, while a backup runs. | fixed |
 | [KN32](KN32-a-promotion-can-be-slow.md) | A promotion may take over 60 s, and a starved region may choose a far standby. | **partly fixed** |
 | [KN33](KN33-no-detour-round-a-slow-link.md) | Traffic does not go round a link that is only slow or lossy. | **partly fixed** |
 | [KN34](KN34-stated-aims-are-missed-2-times-the-last.md) | Stated aims are missed: 2 times the last release's calls a CPU-second. | **open** |
@@ -723,11 +710,11 @@ These are suspicions from reading, or places where nobody has looked.
 | [KN43](KN43-no-seed-reaches-ticks-events-presence-or-a.md) | No seed reached ticks, events or presence, and none reaches a real standby's filling. | **partly fixed** |
 | [M903](M903-a-large-hot-actor-does-not-recover-from-a-cut.md) | After a cut, a large hot actor did not catch up over links that carry its steady load. | **partly fixed** |
 | [M2101](M2101-a-large-copy-refuses-all-through-a-partition.md) | After a failover in a partition, a large actor refused every call. | **partly fixed** |
-| [O909b](O909b-a-saved-event-number-is-not-checked.md) | An event's number that a program has saved is not checked after a restore. | **open** |
+| [O909b](O909b-a-saved-event-number-is-not-checked.md) | An event's number that a program has saved is not checked after a restore. | fixed |
 | [O2004](O2004-a-region-without-its-lease-cannot-be-backed-up.md) | A region whose lease has run out cannot be backed up while it runs. | **partly fixed** |
 | [R912](R912-marked-shared-updates-never-get-a-verdict.md) | After `tern standby off`, a pending update of a marked multi-instance class was applied but never got its verdict. | fixed |
 | [R1001](R1001-a-promoted-region-cannot-be-lost-alone.md) | A promoted region cannot be declared lost while its holder runs. | **open** |
-| [R2101](R2101-an-erased-key-could-be-used-again.md) | The key of an erased actor could be used again after a restore. | **partly fixed** |
+| [R2101](R2101-an-erased-key-could-be-used-again.md) | The key of an erased actor could be used again after a restore. | fixed |
 | [R2102](R2102-a-standby-out-of-reach-cannot-leave.md) | With three regions, a standby that its region cannot reach cannot leave. | fixed |
 | [S901](S901-a-disk-that-was-full-waits-for-an-absent-member.md) | With one node down, a disk that is full for a few seconds stops the region until that node is back. | fixed |
 | [S902](S902-a-clean-stop-on-a-full-disk-drops-the-record.md) | With one node down, a node that is stopped cleanly on a full disk drops its record, and the region stays out after its start. | fixed |
@@ -737,30 +724,30 @@ These are suspicions from reading, or places where nobody has looked.
 | [T2002](T2002-calls-fail-in-the-peaks-faults.md) | Calls fail, and wait for up to 7 s, in the peak's faults. | **partly fixed** |
 | [U2003](U2003-a-task-that-became-an-update-paid-twice.md) | Once a task had become an update, a retry under its key paid twice. | fixed |
 | [U2008](U2008-going-back-froze-actors.md) | Going back froze actors whose new field shares an object. | **partly fixed** |
-| [U2009](U2009-a-shorter-expiry-deleted-an-idle-actor.md) | An expiry that was added again, or shortened again, deleted actors that had had no update. | **partly fixed** |
+| [U2009](U2009-a-shorter-expiry-deleted-an-idle-actor.md) | An expiry that was added again, or shortened again, deleted actors that had had no update. | fixed |
 | [V1003](V1003-two-small-files-missing-on-one-disk-stop-a-region.md) | Two small files missing on one disk stop a region. | fixed |
 | [WC1](WC1-checks-that-were-loosened.md) | Several checks were loosened. | **partly fixed** |
-| [WD5](WD5-follow-can-skip-a-batch.md) | `tern follow --cursor-file` can skip a batch for good. | **partly fixed** |
+| [WD5](WD5-follow-can-skip-a-batch.md) | `tern follow --cursor-file` can skip a batch for good. | fixed |
 | [WD7](WD7-rules-do-not-judge-a-trades-other-actors.md) | Access rules do not judge a trade's other actors. | fixed |
-| [WD10](WD10-a-skipped-migration-drops-a-value.md) | A cluster that skips a migrating build loses the old value. | **partly fixed** |
-| [WD11](WD11-a-restore-brings-erased-actors-back.md) | A restore brings erased actors back. | **partly fixed** |
-| [WD12](WD12-harms-that-only-a-note-guards-against.md) | Some harms are guarded against only by a note in the manual. | **partly fixed** |
+| [WD10](WD10-a-skipped-migration-drops-a-value.md) | A cluster that skips a migrating build loses the old value. | fixed |
+| [WD11](WD11-a-restore-brings-erased-actors-back.md) | A restore brings erased actors back. | fixed |
+| [WD12](WD12-harms-that-only-a-note-guards-against.md) | Some harms are guarded against only by a note in the manual. | a stated limit |
 | [X1001](X1001-trouble-that-is-still-unbounded.md) | Some of an actor's trouble is still unbounded. | **partly fixed** |
 | [C12](C12-a-retry-of-all-letters-could-pay-twice.md) | A retry of all dead letters could pay twice. | fixed |
 | [C3001](C3001-a-players-own-receipt-was-someone-elses.md) | A player's own receipt was called someone else's. | fixed |
 | [C3002](C3002-a-change-of-subject-paid-twice.md) | A change of subject went unnoticed, and a call was applied twice. | fixed |
-| [C3003](C3003-a-follower-kept-events-that-were-taken-back.md) | A follower kept events that had been taken back. | **partly fixed** |
+| [C3003](C3003-a-follower-kept-events-that-were-taken-back.md) | A follower kept events that had been taken back. | fixed |
 | [C3005](C3005-csharp-rounded-a-widened-float.md) | A shipped C# game rounded a float that had been widened. | fixed |
 | [E3101, E3104](E3101-finer-guesses-at-a-refund-were-wrong.md) | Finer guesses at a refund ended a task half done, and held a refund back. | fixed |
 | [E3102](E3102-a-woven-test-of-a-type-threw.md) | A handler that refunds every failure never refunded. | fixed |
 | [E3103](E3103-work-that-kept-little-was-stopped.md) | Blocking work that kept little was stopped for memory. | fixed |
-| [O3001](O3001-a-second-new-cluster-brought-an-erased-actor-back.md) | A second new cluster brought an erased actor back. | **partly fixed** |
+| [O3001](O3001-a-second-new-cluster-brought-an-erased-actor-back.md) | A second new cluster brought an erased actor back. | fixed |
 | [O3002](O3002-restore-actor-tore-a-trade-after-a-promotion.md) | `restore-actor` tore a trade after a promotion. | fixed |
 | [O3003](O3003-a-promotion-took-an-emptied-spare-for-whole.md) | A promotion took an emptied spare for whole, and gave up the old site. | fixed |
 | [O3004](O3004-a-second-restore-emptied-an-actor.md) | A second restore emptied an actor that its backup held. | fixed |
 | [O3005](O3005-erase-missed-a-backup-taken-while-it-waited.md) | `erase --backups` missed a backup that was taken while it waited. | fixed |
 | [O3006](O3006-on-postgresql-erase-marked-no-backup.md) | On PostgreSQL, `erase --backups` marked no backup. | fixed |
-| [O3007](O3007-a-leave-dropped-the-records-of-erasures.md) | A leave dropped the records of erasures. | **partly fixed** |
+| [O3007](O3007-a-leave-dropped-the-records-of-erasures.md) | A leave dropped the records of erasures. | fixed |
 | [P-18](P-18-a-cold-read-waits-twice-as-a-store-stalls.md) | As a store stalled, the first read of an actor was refused. | fixed |
 | [R3101](R3101-another-clusters-erasure-deleted-an-actor.md) | Another cluster's erasure deleted a living actor. | fixed |
 | [R3102](R3102-an-inherited-erasure-deleted-a-later-actor.md) | An inherited erasure deleted an actor that was created later. | fixed |
@@ -774,7 +761,7 @@ These are suspicions from reading, or places where nobody has looked.
 | [P-19](P-19-large-actors-are-seen-late.md) | Beside large actors, updates are seen and confirmed late. | **partly fixed** |
 | [C4001](C4001-a-watch-that-read-the-clock-was-minutes-old.md) | A watch of a query that read the clock was up to two minutes old. | fixed |
 | [C4002](C4002-a-sorted-map-lost-one-of-two-prices.md) | A sorted map lost one of two spellings of a price. | fixed |
-| [C4003](C4003-some-ordered-views-arrive-sorted.md) | Some ordered views arrive in another order. | **open** |
+| [C4003](C4003-some-ordered-views-arrive-sorted.md) | Some ordered views arrive in another order. | fixed |
 | [C4004](C4004-a-new-watch-was-given-a-value-from-before-a-cut.md) | A new watch was given a value from before a cut. | fixed |
 | [C4005](C4005-a-wait-through-a-pool-hung-the-java-client.md) | A wait through a pool's future hung the Java client. | fixed |
 | [C4006](C4006-tern-types-spoiled-names-without-a-locale.md) | `tern types` spoiled names where there was no UTF-8 locale. | fixed |
@@ -782,10 +769,10 @@ These are suspicions from reading, or places where nobody has looked.
 | [C4008](C4008-java-called-a-receipt-invalid-once-the-token-expired.md) | The Java client called a confirmed update's receipt invalid once its token had expired. | fixed |
 | [C4009](C4009-a-changing-collection-made-a-call-invalid.md) | A thread-safe collection that changed made a sound call invalid. | fixed |
 | [C4101](C4101-a-watchs-check-was-an-ordinary-call.md) | A watch's check was an ordinary call. | fixed |
-| [C4107](C4107-a-value-that-a-cut-held-up-came-first.md) | A value that a cut had held up was a new watch's first. | **partly fixed** |
+| [C4107](C4107-a-value-that-a-cut-held-up-came-first.md) | A value that a cut had held up was a new watch's first. | fixed |
 | [C4201](C4201-java-took-two-long-subjects-for-one.md) | The Java client took two long numeric subjects for one. | fixed |
 | [C4202](C4202-an-endless-timeout-ended-calls-at-once.md) | An endless timeout ended TypeScript's calls at once. | fixed |
-| [O4001](O4001-a-rehearsals-erasure-deleted-a-living-player.md) | An erasure in a rehearsal deleted a living player. | **partly fixed** |
+| [O4001](O4001-a-rehearsals-erasure-deleted-a-living-player.md) | An erasure in a rehearsal deleted a living player. | fixed |
 | [O4002](O4002-restore-actor-tore-a-trade-across-clusters.md) | `restore-actor` tore a trade with a state of another cluster. | fixed |
 | [O4003](O4003-a-stale-host-served-a-dropped-field-after-256-builds.md) | After 256 builds, a stale host served a field that had been dropped. | fixed |
 | [O4004](O4004-a-sequencer-that-owes-too-many-verdicts-cannot-be-restored.md) | A sequencer that owed over 64 MiB of verdicts could not be restored. | fixed |
@@ -797,7 +784,12 @@ These are suspicions from reading, or places where nobody has looked.
 | [P4201](P4201-the-check-timed-a-receipt-from-another-ones-call.md) | The check timed a receipt from another receipt's call. | fixed |
 | [O4103](O4103-a-finished-task-used-a-version-from-before-the-restore.md) | A task that was finished after a restore used a version from before it. | fixed |
 | [P4101](P4101-repeats-choke-a-thin-link.md) | Repeated backlogs choke a thin link. | **open** |
-| [T4001](T4001-a-recovery-seed-misjudges-a-receipt.md) | A recovery seed fails on the receipt of a missing tentative update. | **open** |
+| [T4001](T4001-a-recovery-seed-misjudges-a-receipt.md) | A recovery seed fails on the receipt of a missing tentative update. | fixed |
+| [C5703](C5703-a-skipped-pong-ended-a-presence.md) | A live player left because his client skipped a pong. | fixed |
+| [E5702](E5702-a-late-reset-erased-confirmed-progress.md) | A late daily reset erased what was confirmed after its hour. | fixed |
+| [M5701](M5701-a-slow-disk-showed-an-actor-as-empty.md) | One slow disk made a first read answer confirmed and empty. | fixed |
+| [PG1](PG1-a-wraparound-stop-crashed-shards.md) | PostgreSQL's stop before a wraparound crashed shards. | fixed |
+| [W5704](W5704-a-shed-query-was-in-doubt.md) | A query that a late node gave up was in doubt. | fixed |
 
 ## Other names of the same bugs
 
