@@ -105,7 +105,7 @@ public record HostConfig(
     long forCollectorBytes = heapBytes / 4;
     long forBuffersBytes = Math.min(heapBytes / 4, MOST_BUFFER_BYTES);
     long leftBytes = heapBytes - forCollectorBytes - forBuffersBytes - ((long) NODE_MIB << 20);
-    long wantedBytes = Math.max(memoryBytes, (long) loops * LOOP_MIB << 20);
+    long wantedBytes = Math.max(memoryBytes, ((long) loops * LOOP_MIB) << 20);
     return Math.max(Math.min(wantedBytes, leftBytes), (long) loops * LEAST_WORK_BYTES);
   }
 
