@@ -69,6 +69,12 @@ Twelve seeds have the same digests before and after. Seeds with faults gain only
 
 A hint of `PlantedBugTest` goes stale with a change to a protocol, and its case then costs what it did. `NO_FENCE` is the dear one, with 159 seeds. In two seeds of five it breaks `Progress` first, which hides what its case asks for.
 
+**The target is missed.** The one whole run since took 1,590 s. Other work had about five cores, the host took 15 to 18% of the time, and a failing case of `PlantedBugTest` searched all its 250 seeds.
+The build took 75 s, and the lone tests ended at 390 s. Real time then stayed at about five lanes, since its cores were never half idle. Virtual time is bound by its 12 cores, and `SimulationTest` ended at 1,183 s.
+Four of the eleven hints had gone stale within the hour. No run on a quiet machine has been timed, and none on two cores. What is left to try: the cores that idle beside the lone tests, and fewer shards opened for each seed.
+
+That failing case was a real loss. A call had come to run its actor's overdue reminders, so the market's last reads hid a missing alarm. The audit now fails if a reminder fires during those reads.
+
 | not kept | why |
 | --- | --- |
 | The lone tests on 8 reserved cores, beside other clusters | It would gain about 130 s. But the audit [has failed](bugs/T2001-tests-that-failed-in-an-overloaded-run.md) when the host took time, which it does more as the machine fills. And it excuses a late answer unless a quarter of its cores are idle, so fewer cores would loosen it. |

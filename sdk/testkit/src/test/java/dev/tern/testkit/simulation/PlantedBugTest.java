@@ -25,10 +25,10 @@ final class PlantedBugTest {
 
   @ParameterizedTest
   @CsvSource({
-    "NO_FENCE, OneOrder, 159",
+    "NO_FENCE, OneOrder, 182",
     "READ_WITHOUT_CHECK, Linearizable, 50",
     "REPLY_BEFORE_COMMIT, OneOrder, 20",
-    "DOUBTFUL_CLAIM, OneOrder, 2"
+    "DOUBTFUL_CLAIM, OneOrder, 9"
   })
   void isCaught(PlantedBug bug, String invariant, long hint) {
     assertCaught(
