@@ -13,7 +13,6 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.SQLWarning;
 import java.sql.Statement;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -130,21 +129,17 @@ public final class PostgresStore implements Store, AutoCloseable {
   /** One statement can raise each shard's epoch only once, so a shard's second fence waits. */
   private static void fenceAll(Connection connection, List<PostgresRequest<Takeover, Fence>> round)
       throws SQLException {
-    for (List<PostgresRequest<Takeover, Fence>> left = round; !left.isEmpty(); ) {
-      Map<Integer, PostgresRequest<Takeover, Fence>> firsts = new HashMap<>();
-      List<PostgresRequest<Takeover, Fence>> later = new ArrayList<>();
-      for (PostgresRequest<Takeover, Fence> request : left) {
-        if (firsts.putIfAbsent(request.question.shard(), request) != null) {
-          later.add(request);
-        }
+    Map<Integer, PostgresRequest<Takeover, Fence>> firsts = new HashMap<>();
+    for (PostgresRequest<Takeover, Fence> request : round) {
+      if (firsts.putIfAbsent(request.question.shard(), request) != null) {
+        request.putOff();
       }
-      Map<Integer, Long> epochs =
-          grant(connection, firsts.values().stream().map(it -> it.question).toList());
-      firsts.forEach(
-          (shard, request) ->
-              request.succeed(new Fence(epochs.getOrDefault(shard, DECLINED), NO_COLD_START)));
-      left = later;
     }
+    Map<Integer, Long> epochs =
+        grant(connection, firsts.values().stream().map(it -> it.question).toList());
+    firsts.forEach(
+        (shard, request) ->
+            request.succeed(new Fence(epochs.getOrDefault(shard, DECLINED), NO_COLD_START)));
   }
 
   private static Map<Integer, Long> grant(Connection connection, List<Takeover> fences)

@@ -27,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -222,6 +223,22 @@ class PostgresStoreIT extends StoreContract {
 
       assertThat(commit(store, new Batch(0, 1, 1).put("k", "v".repeat(8 << 20))).join())
           .isInstanceOf(Result.Ok.class);
+    }
+  }
+
+  @Test
+  void aFenceThatWaitsBehindOthersOfItsShardIsGivenTime() throws SQLException {
+    try (PostgresStore store = open(server, "queued")) {
+      server.execute(
+          """
+          CREATE FUNCTION queued.dawdle() RETURNS trigger LANGUAGE plpgsql
+            AS 'BEGIN PERFORM pg_sleep(0.01); RETURN NEW; END';
+          CREATE TRIGGER dawdle BEFORE UPDATE ON queued.shards
+            FOR EACH ROW EXECUTE FUNCTION queued.dawdle()""");
+
+      var fences = Stream.generate(() -> fence(store)).limit(300).toList();
+
+      assertThat(fences).allMatch(it -> it.join() instanceof Result.Ok);
     }
   }
 
