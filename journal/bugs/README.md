@@ -33,7 +33,6 @@ These are suspicions from reading, or places where nobody has looked.
 - Any restore makes `restore-actor` refuse every trader of an earlier backup.
 - Two presence leases of the last release with equal arguments become one, so `left` may run once for two `joined`.
 - A checkout's `./tern node` also hosts the sample, so `tern upgrade` then refuses a build that lacks it.
-- A key whose verdict came after a long cut was in doubt for good 11 minutes later, through another region. A call that `DeadlockBreaker` fails is not noted as in doubt.
 - With two regions, a `@Survives` call is refused with "see 'tern status'", which exits with 0.
 - Exports beside promotions; a failover of PostgreSQL; going back a build under load; Spring Boot; the console; whether hosts doze; any run of over 37 minutes.
 

@@ -96,11 +96,6 @@ final class CommandFenceTest {
             "wait instance-stopped --instance-ids i-2", "wait instance-stopped --instance-ids i-1");
   }
 
-  /**
-   * The example, with a stand-in for the {@code aws} command.
-   *
-   * @param running a line for each time that it is asked which instances run; then none does
-   */
   @Test
   void theExampleForANodeFailsUnlessItHasFoundItsMachineAndSeenItStop() throws IOException {
     cutPowerByExample("i-1", 0);
@@ -121,6 +116,11 @@ final class CommandFenceTest {
         .cutPower(new Address("oregon", "10.2.0.3", 7100, 0));
   }
 
+  /**
+   * The example, with a stand-in for the {@code aws} command.
+   *
+   * @param running a line for each time that it is asked which instances run; then none does
+   */
   private Path example(String all, String running, int waitStatus) throws IOException {
     return withStandIn(EXAMPLE, all, running, waitStatus);
   }
