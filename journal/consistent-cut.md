@@ -60,7 +60,7 @@ Each run is a single one, on four cores of a busy machine, with about 100 trades
 | 1 region of 3 nodes, one of them killed an eighth of the way; 200,000 purses | 17 s, with no second try | 1,888, and none failed | every purse, and the same sum |
 | 2 regions on PostgreSQL, 20,000 purses | 10 s | 1,127, and none failed. The slowest took 288 ms, and 236 ms before. | the same, in Tern's own store |
 
-Of 1,593 fresh seeds of `--kind backups`, from 200,001, all restored whole. A seed takes about 3 s of a core.
+Of 2,000 fresh seeds of `--kind backups`, from 200,001, all restored whole. They had 256 leaves, 238 joins and 99 promotions. A seed takes about 3 s of a core.
 
 ## Wrong guesses
 
