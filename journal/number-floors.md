@@ -27,6 +27,9 @@ A promoted region serves only under the topology that promoted it, and a restore
 
 Only an owner leaps. A version keeps its last six digits, which is how the outside checker still tells how many entries of a view are confirmed.
 
+A watch ends if its actor has gone back. The first leap hid that, since one update passed every old mark, and its test was at first changed to suit. Now a watch compares the last digits across a leap.
+So, as before, it is not told if the actor has since had more updates than it lost. To tell exactly, each copy would need the version that the actor leapt from.
+
 ## Events
 
 An `EventLog` learns the floor from its context, leaps as it next publishes, and stores the number that it leapt from. `after(n)` is rejected if `n` lies in such a gap.

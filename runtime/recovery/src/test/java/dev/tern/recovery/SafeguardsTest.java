@@ -170,11 +170,12 @@ final class SafeguardsTest {
     drill.region("west").destroy();
     drill.declareLost("west");
     drill.restore("south", backup);
+    appendToBoth("south", 4);
     drill.world.runForMs(10_000);
 
     old.forEach(heard -> assertThat(versions(heard)).isSorted().endsWith(3L));
     old.forEach(heard -> assertThat(heard.getLast()).isInstanceOf(Answer.Invalid.class));
-    looks.forEach(look -> assertThat(versions(watch(look))).containsExactly(1L));
+    looks.forEach(look -> assertThat(watch(look)).map(Versions::updatesIn).containsExactly(2L));
 
     List<Answer> resumed = new ArrayList<>();
     drill
@@ -183,6 +184,22 @@ final class SafeguardsTest {
         .watch(looks.getLast(), marks.getFirst(), change -> resumed.add(change.answer()));
     drill.world.runForMs(2000);
     assertThat(resumed).singleElement().isInstanceOf(Answer.Invalid.class);
+  }
+
+  @Test
+  void aWatchThatHasSeenNothingThatWasLostFollowsTheLeap() {
+    appendToBoth("west", 1);
+    BackupFolder backup = drill.backUp(folder, "west");
+    List<Answer> heard = watch(SingleProbeRef.Requests.look("ana"));
+
+    drill.region("west").destroy();
+    drill.declareLost("west");
+    drill.restore("south", backup);
+    appendToBoth("south", 2);
+    drill.world.runForMs(10_000);
+
+    assertThat(heard.getLast()).isInstanceOf(Answer.Confirmed.class);
+    assertThat(Versions.updatesIn(heard.getLast())).isEqualTo(2);
   }
 
   @Test

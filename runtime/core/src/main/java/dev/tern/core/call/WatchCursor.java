@@ -1,5 +1,6 @@
 package dev.tern.core.call;
 
+import dev.tern.core.VersionLeaps;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
@@ -37,7 +38,7 @@ public record WatchCursor(
 
   /** Whether the actor has gone back since the other mark, so that waiting would not help. */
   public boolean undoes(WatchCursor seen) {
-    return version < seen.version && restores > seen.restores;
+    return restores > seen.restores && VersionLeaps.wentBack(seen.version, version);
   }
 
   /**

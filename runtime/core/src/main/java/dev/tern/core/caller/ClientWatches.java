@@ -1,5 +1,6 @@
 package dev.tern.core.caller;
 
+import dev.tern.core.VersionLeaps;
 import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
@@ -341,7 +342,7 @@ final class ClientWatches {
       if (answer instanceof Answer.Confirmed now) {
         ahead.forEach(
             (listener, mark) -> {
-              if (mark.version() <= now.version()) {
+              if (!VersionLeaps.wentBack(mark.version(), now.version())) {
                 listener.checked = mark;
               } else if (audience.contains(listener)) {
                 end(listener, WatchCursor.UNDONE);

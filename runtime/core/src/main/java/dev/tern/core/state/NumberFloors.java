@@ -1,5 +1,6 @@
 package dev.tern.core.state;
 
+import dev.tern.core.VersionLeaps;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.Check;
@@ -12,8 +13,6 @@ import dev.tern.core.Check;
 public record NumberFloors(long versions, long events) {
   public static final NumberFloors NONE = new NumberFloors(0, 0);
 
-  private static final long MILLION = 1_000_000;
-
   /** Well under the step of a cluster's floor, so that the next of those is above this too. */
   private static final long EVENT_STEP = 1L << 24;
 
@@ -23,12 +22,7 @@ public record NumberFloors(long versions, long events) {
 
   /** The version that an update gives an actor which is at this one. */
   public long versionAfter(long version) {
-    return 1 + (version >= versions ? version : leap(version));
-  }
-
-  /** The last digits go on counting. */
-  private long leap(long version) {
-    return Math.ceilDiv(versions, MILLION) * MILLION + version % MILLION;
+    return 1 + (version >= versions ? version : VersionLeaps.leap(version, versions));
   }
 
   public NumberFloors atLeast(long floor) {

@@ -1,5 +1,6 @@
 package dev.tern.core.watch;
 
+import dev.tern.core.VersionLeaps;
 import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
 import dev.tern.core.Check;
@@ -233,7 +234,7 @@ final class StandingQuery {
   private void evaluated(Answer answer, long versionBefore, long spentNanos) {
     long restMs = RETRY_MS;
     if (QueryResult.of(answer) instanceof QueryResult fresh) {
-      if (ofHome && fresh.version() < versionBefore) {
+      if (ofHome && VersionLeaps.wentBack(versionBefore, fresh.version())) {
         // The query is linearizable, so only a restore does this.
         end(WatchCursor.UNDONE);
         return;
