@@ -158,3 +158,5 @@ The *starting design* that some pages depart from was a plan made before the cod
 - [Why a call was late: stalls and a control](late-calls.md)
 - [The four workloads on one large machine](one-machine.md)
 - [Quick tests](quick-tests.md)
+- [Replaced tests, and fixes that are left to try](replaced-tests.md)
+- [Moving the audit into the check of the promises](audit-move.md)

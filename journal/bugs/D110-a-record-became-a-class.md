@@ -1,6 +1,6 @@
 # D110. A build that made a record a class, or a list a deque, changed or stranded stored values
 
-**Fixed.**
+**Partly fixed.** [A fix is left to try](../replaced-tests.md#is-a-fix-left-to-try).
 
 **Showed** A record gained `charges`, which was read as 0. The next build made it a class with `charges = 3`, and actors that had had no update since the first showed 3 at the same version. A `List` that held a null became a `Deque`, and its actor could not be read.
 

@@ -1,5 +1,7 @@
 # D113. A new initial value of an added field changed the actors that were stored without it
 
+**Partly fixed.** [A fix is left to try](../replaced-tests.md#is-a-fix-left-to-try).
+
 Fixed. The first node to record a build makes the value once, and its bytes stay in the history: see [the design](../missing-values.md). `ChangedByABuildTest#orIsHandedToAnotherConstructor` failed before,
 and `AddedFieldsTest` has the other cases. Disk format 5 named the added fields without their values, so the first build under this release gives them. A field that was added under a still earlier release is not known to have been added.
 

@@ -1,6 +1,6 @@
 # D200. A library's map was confirmed, and came back empty
 
-**Fixed.**
+**Partly fixed.** [A fix is left to try](../replaced-tests.md#is-a-fix-left-to-try).
 
 **Showed** An actor held Trove's `TIntIntHashMap`. `put 7 3` was confirmed, and `get 7` then confirmed 0.
 

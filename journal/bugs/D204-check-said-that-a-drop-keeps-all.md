@@ -1,6 +1,6 @@
 # D204. `tern check` said that a build which drops a field keeps all that is stored
 
-**Fixed.**
+**Partly fixed.** [A fix is left to try](../replaced-tests.md#is-a-fix-left-to-try).
 
 **Showed** A build dropped `level`, which most players still held unmoved. The check said "The build keeps all that is stored".
 

@@ -1,6 +1,6 @@
 # D7. Turning a class into a record zeroed a field that was added to it earlier
 
-**Fixed.**
+**Partly fixed.** [A fix is left to try](../replaced-tests.md#is-a-fix-left-to-try).
 
 **Showed** A class gained `int wear = 100`, and then became a record. Every actor that had had no update since the first build showed 0.
 

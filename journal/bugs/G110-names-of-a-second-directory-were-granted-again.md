@@ -1,6 +1,8 @@
 # G110. After a second directory had given way, its actors lived twice
 
-**Fixed.** A second region joins only once the first [lists it](../remedies.md), so old disks wait for it. What this page calls left takes the configuration going back too, which is a limit of [the fault model](../../docs/promises.md#what-no-system-avoids).
+**Partly fixed.** [A fix is left to try](../replaced-tests.md#is-a-fix-left-to-try).
+
+A second region joins only once the first [lists it](../remedies.md), so old disks wait for it. What this page calls left takes the configuration going back too, which is a limit of [the fault model](../../docs/promises.md#what-no-system-avoids).
 
 **Showed** The founding region came back, cut off, on a snapshot from before the others had joined, and created 20 actors under unused names. The cut healed, and its directory [gave way](G61-a-second-directory-runs-on.md).
 The region served on, since it had confirmed nothing between the snapshot and its return, and no witness missed a mark. Another region then used those names. All 20 lived twice, and both instances confirmed updates.

@@ -1,6 +1,8 @@
 # G60. Old disks of the founding region ran a second directory, which gave away other regions' names
 
-**Fixed.** A second region joins only once the first [lists it](../remedies.md), so old disks wait for it. What this page calls left takes the configuration going back too, which is a limit of [the fault model](../../docs/promises.md#what-no-system-avoids).
+**Partly fixed.** [A fix is left to try](../replaced-tests.md#is-a-fix-left-to-try).
+
+A second region joins only once the first [lists it](../remedies.md), so old disks wait for it. What this page calls left takes the configuration going back too, which is a limit of [the fault model](../../docs/promises.md#what-no-system-avoids).
 
 **Showed** In the store's simulator, a region came back, cut off, on disks from before two others had joined. Its three replicas were a whole directory, and elected a leader.
 After the healing another region, whose own disks were sound, was granted a name that the third one owned. That forks an actor. In about one timing in fifteen the old directory also destroyed the true one.

@@ -1,6 +1,8 @@
 # G61. A second directory on old disks ran on, stopped the true one, and could grant a name twice
 
-**Fixed.** A second region joins only once the first [lists it](../remedies.md), so old disks wait for it. What this page calls left takes the configuration going back too, which is a limit of [the fault model](../../docs/promises.md#what-no-system-avoids).
+**Partly fixed.** [A fix is left to try](../replaced-tests.md#is-a-fix-left-to-try).
+
+A second region joins only once the first [lists it](../remedies.md), so old disks wait for it. What this page calls left takes the configuration going back too, which is a limit of [the fault model](../../docs/promises.md#what-no-system-avoids).
 
 It was what was left of [G60](G60-old-disks-run-a-second-directory.md).
 

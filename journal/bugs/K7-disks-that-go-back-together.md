@@ -1,5 +1,7 @@
 # K7. A store whose disks all went back together served old state as confirmed
 
+**Partly fixed.** [A fix is left to try](../replaced-tests.md#is-a-fix-left-to-try).
+
 **Fixed** where a standby, or the memory of a machine that has not rebooted, knows better. The rest is a limit of [the fault model](../../docs/promises.md#what-no-system-avoids). The word `tern vouch`, of which this page tells, [is gone](../remedies.md).
 
 **Showed** All three disks of a region were put back to one earlier moment, as from a snapshot of its machines. The region then confirmed a read that lacked later

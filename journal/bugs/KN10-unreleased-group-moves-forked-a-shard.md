@@ -1,6 +1,8 @@
 # KN10. Moving shards between store groups forked a shard
 
-**Fixed.** It was [S5](S5-old-disks-and-a-move.md), and no shard had moved.
+**Partly fixed.** [A fix is left to try](../replaced-tests.md#is-a-fix-left-to-try).
+
+It was [S5](S5-old-disks-and-a-move.md), and no shard had moved.
 
 **Found by** The simulator's seeds.
 

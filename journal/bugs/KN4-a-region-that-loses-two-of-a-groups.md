@@ -1,6 +1,8 @@
 # KN4. A region that loses two of a group's three disks must be declared lost and restored
 
-**Fixed.** With no standby it is a limit of [the fault model](../../docs/promises.md#what-no-system-avoids).
+**Partly fixed.** [A fix is left to try](../replaced-tests.md#is-a-fix-left-to-try).
+
+With no standby it is a limit of [the fault model](../../docs/promises.md#what-no-system-avoids).
 
 **Found by** A reading of the project's own records.
 

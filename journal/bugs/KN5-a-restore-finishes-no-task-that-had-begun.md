@@ -1,5 +1,7 @@
 # KN5. A restore finishes no task that had begun
 
+**Partly fixed.** [A fix is left to try](../replaced-tests.md#is-a-fix-left-to-try).
+
 **Fixed** for a whole cluster, whose backup is [one cut](../consistent-cut.md) and whose restore finishes every task. For one region that comes back from a backup, what is left is a limit.
 
 **Found by** A reading of the project's own records.

@@ -1,6 +1,6 @@
 # M8. One idempotency key was applied twice if it was sent through two regions
 
-**Fixed.**
+**Partly fixed.** [A fix is left to try](../replaced-tests.md#is-a-fix-left-to-try).
 
 **Showed** A keyed update of a multi-instance actor, repeated through another region, was in the log twice, with no fault (P-2). So was a key
 that a leaving region sent away, if its heir took it before it had heard of the leave (P-3).

@@ -1,6 +1,6 @@
 # O909b. An event's number that a program had saved was not checked after a restore
 
-**Fixed.**
+**Partly fixed.** [A fix is left to try](../replaced-tests.md#is-a-fix-left-to-try).
 
 **Found by** A reading of the fix of O909.
 

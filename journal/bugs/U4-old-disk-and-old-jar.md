@@ -1,6 +1,8 @@
 # U4. A node that came back with an old disk and an old jar confirmed updates that were then dropped
 
-**Fixed.** A build that drops a field is refused while an actor holds a value in it: see [counting drops](../counting-drops.md).
+**Partly fixed.** [A fix is left to try](../replaced-tests.md#is-a-fix-left-to-try).
+
+A build that drops a field is refused while an actor holds a value in it: see [counting drops](../counting-drops.md).
 
 **Showed** Two releases moved `gold` to `coins` and dropped `gold`, while one node was away. It came back on its old jar, and confirmed earnings into `gold`, which the next build never read.
 

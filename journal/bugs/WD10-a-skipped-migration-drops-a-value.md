@@ -1,6 +1,6 @@
 # WD10. A cluster that skips a migrating build loses the old value
 
-**Fixed.**
+**Partly fixed.** [A fix is left to try](../replaced-tests.md#is-a-fix-left-to-try).
 
 **Found by** A reading of Tern's defaults and documents.
 

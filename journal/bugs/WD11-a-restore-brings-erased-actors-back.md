@@ -1,6 +1,6 @@
 # WD11. A restore brings erased actors back
 
-**Fixed.**
+**Partly fixed.** [A fix is left to try](../replaced-tests.md#is-a-fix-left-to-try).
 
 **Found by** A reading of Tern's defaults and documents.
 

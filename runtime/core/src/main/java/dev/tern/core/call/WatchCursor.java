@@ -1,10 +1,10 @@
 package dev.tern.core.call;
 
-import dev.tern.core.VersionLeaps;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
+import dev.tern.core.VersionLeaps;
 import java.util.Base64;
 
 /**

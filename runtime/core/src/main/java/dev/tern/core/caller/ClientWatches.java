@@ -1,9 +1,9 @@
 package dev.tern.core.caller;
 
-import dev.tern.core.VersionLeaps;
 import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
+import dev.tern.core.VersionLeaps;
 import dev.tern.core.call.AnswerCodec;
 import dev.tern.core.call.Audience;
 import dev.tern.core.call.CallMessage.Await;

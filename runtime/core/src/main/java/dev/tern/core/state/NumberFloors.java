@@ -1,9 +1,9 @@
 package dev.tern.core.state;
 
-import dev.tern.core.VersionLeaps;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.Check;
+import dev.tern.core.VersionLeaps;
 
 /**
  * What an actor's next version and next event number must lie above, since lower ones may have been

@@ -1,9 +1,9 @@
 package dev.tern.core.watch;
 
-import dev.tern.core.VersionLeaps;
 import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
 import dev.tern.core.Check;
+import dev.tern.core.VersionLeaps;
 import dev.tern.core.call.AnswerCodec;
 import dev.tern.core.call.Audience;
 import dev.tern.core.call.CallMessage;
