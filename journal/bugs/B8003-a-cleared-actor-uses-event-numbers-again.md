@@ -1,0 +1,13 @@
+# B8003. A cleared actor uses event numbers again
+
+**Open.**
+
+**Found by** A scripted attack on `context.clear()`, in the simulator.
+
+**Showed** With no fault, an actor publishes event 1 and is cleared. If its next update shares that commit, the event that it publishes is number 1 too. A follower that starts from its saved 1 takes the new event for one that it has seen.
+
+**Cause** The floor of events rises in `ActorEffects.take`, when the commit's state is saved. The updates that ran between the clearing and the save had the old floor.
+
+**Fix** A lead: raise the floor in the turn that clears, from that update's own time, so that a redo agrees.
+
+**Test** `ClearedEventsTest#thoughItBeginsInTheCommitThatClearsIt`, in [the patch](../unlanded-backup-attacks.diff).
