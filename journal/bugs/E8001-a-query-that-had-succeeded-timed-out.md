@@ -1,0 +1,15 @@
+# E8001. A query that had succeeded timed out in the next run
+
+**Open.**
+
+**Found by** a scripted simulation of the contract for tasks.
+
+**Showed** A task charges a card and, beside that, asks its own actor for the item through `within(2 s)`. The query succeeds at once, and the bank is down for 12 s.
+The card was then charged, the item never given, and the task ended and was not listed. With the bank up it ends whole.
+
+**Cause** The first step holds the query, which starts its time, but no step holds its answer. `StepWriter.writeAnswers` writes only if an update or work has ended too, and `writeOutcomes` leaves reads out.
+The next run finds the query overdue, so `TaskRun.caughtUp` does not send it, and the code is told `TimedOut`. That is a `Rejected`, and ends the task. By reading, a neighbour that waits out a cut, or a bug that a later build mends, does the same.
+
+**Fix** A lead: log the answer of a timed query whose step is logged, as that of work is. And give an overdue query one try in a new run, since a crash may come before that step.
+
+**Test** `TaskAttacksTest#aQueryThatSucceededWithinItsLimitDoesNotTimeOutLater`, in [a patch](../unlanded-task-attacks.diff).
