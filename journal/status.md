@@ -4,8 +4,9 @@ What has been measured, missed and not run since `c06151e8`. [The known issues](
 
 ## Next
 
-1. The losses and wrong answers of the known issues. Each has [a fix left to try](replaced-tests.md#is-a-fix-left-to-try). No speed work starts before them.
-2. The directory, and then the peak, the lobby and the players. None is begun.
+1. What attacks on the new protocols showed: E8001 to E8010, and B8001 to B8005. None has had a fix. E8004 and E8008 came with the new code for tasks and first reads. Their tests are in [two](unlanded-task-attacks.diff) [patches](unlanded-backup-attacks.diff).
+2. The other losses and wrong answers of the known issues. Each has [a fix left to try](replaced-tests.md#is-a-fix-left-to-try). No speed work starts before these two.
+3. The directory, and then the peak, the lobby and the players. None is begun.
 
 ## Built
 
@@ -31,7 +32,8 @@ All on one machine of 32 cores, from which a hypervisor took up to a half while 
 | A backup of a million actors under load, on three regions with standbys | 44 s, and all 2,155 trades were confirmed. It was not restored | likewise |
 | The import on heaps of 400 MiB | no node ended | `716e2bf9` |
 | A task that pays 30,000 players | paid all | before the contract was merged |
-RESULTS
+| Fresh seeds of all kinds, from 71,000,001 | 600 of 600 passed | `508a1361` |
+| `./tern promises destroyed` | 14,220 answers, and no line broke | with the last change to watches |
 
 ## Missed
 
@@ -46,7 +48,8 @@ RESULTS
 - **No benchmark.** What a call now costs is unknown, and so is whether the budget refuses more of the peak or the lobby. A frame has 8 more bytes, and chosen keys now travel to every copy.
 - The whole of `./tern promises`, `./tern audit` and `./tern mutate`. Scenarios of the first two were changed. The planted bug `task-logs-made-up-key` survives its test.
 - Thousands of seeds of any kind but backups. `context.clear()` is in no seed.
-- On real nodes: a leave, a promotion or an erasure during a backup; a promotion after a whole restore; `tern gone --url`; `--newer`, `--ignore-dates`, `--rehearsal` and `--without-erasures`.
+- Nobody but their author has tried `tern gone`, what retired founders are told, the listing of a second region, or backups of PostgreSQL. The memory budget had one small trial.
+- On real nodes: a leave, a promotion or a deploy during a backup; `tern gone --url`; `--newer`, `--ignore-dates`, `--rehearsal` and `--without-erasures`.
 - These tests were not seen to fail without their fixes: those of TypeScript's results, X10, WD5, K1001, `SocketPulseTest`, `LateCallsTest`, and part of W60, M13 and the import. `UpgradeCheck`'s place in `BuildGate` and the leader's bound on pending bytes have none.
 
 ## Unexplained, or rough

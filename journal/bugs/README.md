@@ -4,7 +4,7 @@ These are the bugs that were known in `675720e5` or `77c1a9ed`, and those that w
 Each page says how its bug showed, its cause, its fix and its test. [The known issues](../../README.md#known-issues) list those that are open,
 and [the results](../../docs/waits.md) say what the fixes cost.
 
-Of 694 bugs, 581 are fixed, 15 are stated limits, 71 are partly fixed and 27 are open.
+Of 709 bugs, 564 are fixed, 15 are stated limits, 88 are partly fixed and 42 are open.
 A bug counts as partly fixed if its page admits that any of it is left, other than a limit that the manual states. The list is not complete: each area that was read closely gave more.
 
 A test class in the last column has a case that is marked `@ExpectedToFail` with the bug's id. `./tern bugs ID` runs [a script](../../tests/bugs/README.md) on real processes.
@@ -12,7 +12,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 
 ## What is next
 
-[The status](../status.md) has the work in hand. The README lists every open bug. In this order:
+[The status](../status.md) has the work in hand. The README lists every open bug. The losses and wrong answers come first. Then, in this order:
 
 1. **Worse than in `77c1a9ed`:** P-19, T2002 and P-17, which came with standbys as the default, and the rest of M2101. Since the last change for T2002, two of three peaks had about 20 more refusals, which is untraced.
 2. **Nodes that end, and hangs:** an attempt at the rest of E221 failed. E91, T1, E23, L23, E19, KN18, S3101 and P4101 have had none. S880 and KN17 have not been run since [the host's budget](../memory-budget.md).
@@ -23,6 +23,10 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 
 These are suspicions from reading, or places where nobody has looked.
 
+- An erased actor's half-done task may be torn by a restore, as in B8001, and not be listed.
+- A restore of an older backup, within minutes of two rewinds, lowers the floor, so that a follower from a saved number hears nothing.
+- Graceful restarts repeated blocking work in 4 of 180 tasks, and promotions in 1. It was probably under way. E8009's stale run may act after a refund.
+- `SimDirectory` numbers cold starts from 1 in every cluster. That seems to be why a third whole restore in a row forked an actor in the simulator: with distinct ids four held, and real ids are random.
 - `tern check --url` of a build that removes a task asks for a path that `77c1a9ed` lacks.
 - A folder that once had format 3, and is copied without its times, may have keyed calls in doubt for 15 minutes.
 - A new `tern upgrade` was once refused by a starved cluster of `77c1a9ed`, with "No node has said what was deployed".
@@ -789,6 +793,21 @@ These are suspicions from reading, or places where nobody has looked.
 | [M5701](M5701-a-slow-disk-showed-an-actor-as-empty.md) | One slow disk made a first read answer confirmed and empty. | fixed |
 | [PG1](PG1-a-wraparound-stop-crashed-shards.md) | PostgreSQL's stop before a wraparound crashed shards. | fixed |
 | [W5704](W5704-a-shed-query-was-in-doubt.md) | A query that a late node gave up was in doubt. | fixed |
+| [B8001](B8001-an-erasure-tears-a-trade-of-others.md) | An erasure tears a trade between two other actors. | **open** |
+| [B8002](B8002-an-erased-key-lives-in-a-later-region.md) | An erased key is deleted in one region and alive in another. | **open** |
+| [B8003](B8003-a-cleared-actor-uses-event-numbers-again.md) | A cleared actor uses event numbers again. | **open** |
+| [B8004](B8004-floors-run-ahead-of-the-clock.md) | An actor that is cleared often outruns the floor of the next promotion. | **open** |
+| [B8005](B8005-a-local-restore-picks-the-old-name.md) | `tern up --restore` picks the name of the backup's own cluster, and is refused. | **open** |
+| [E8001](E8001-a-query-that-had-succeeded-timed-out.md) | A query that had succeeded timed out in the next run. | **open** |
+| [E8002](E8002-work-that-was-not-awaited-was-forgotten.md) | Work that was not awaited was forgotten. | **open** |
+| [E8003](E8003-a-rejection-hid-a-bug.md) | A rejection hid a bug in its refund, or in its neighbour. | **open** |
+| [E8004](E8004-the-copy-of-a-result-answered-otherwise.md) | The copy of a result of work answered otherwise. | **open** |
+| [E8005](E8005-a-card-was-charged-at-every-retry.md) | Behind a generic helper, a card was charged at every retry. | **open** |
+| [E8006](E8006-a-rollout-dropped-confirmed-values.md) | A rollout dropped values that were confirmed after the count. | **open** |
+| [E8007](E8007-a-reset-set-in-a-cut-erased-later-updates.md) | A reset that was set in a cut erased later updates. | **open** |
+| [E8008](E8008-one-store-stops-reads-of-new-actors-everywhere.md) | One region's store stops the reads of new shared actors in another. | **open** |
+| [E8009](E8009-timed-work-ran-again-where-its-actor-had-been.md) | Timed work ran again where its actor had been. | **open** |
+| [E8010](E8010-a-task-behind-an-unreadable-actor-was-not-listed.md) | A task that waited for an unreadable actor was not listed. | **open** |
 
 ## Other names of the same bugs
 
