@@ -34,12 +34,14 @@ final class TickerCluster {
   private long lastNumber;
 
   TickerCluster(long seed, int nearNodes) {
+    this(seed, nearNodes, Wiring.DIRECT);
+  }
+
+  TickerCluster(long seed, int nearNodes, Wiring wiring) {
     world = new World(seed);
     cluster =
         new SimCluster(
-            world,
-            new Catalog(List.of(TickerType.INSTANCE, CorkboardType.INSTANCE)),
-            Wiring.DIRECT);
+            world, new Catalog(List.of(TickerType.INSTANCE, CorkboardType.INSTANCE)), wiring);
     near = cluster.start(new RegionShape("near", nearNodes, 1, 1, 1 << 30));
     SimRegion far = cluster.start(new RegionShape("far", 1, 1, 1, 1 << 30));
     client = near.connect(CallerSettings.defaults());

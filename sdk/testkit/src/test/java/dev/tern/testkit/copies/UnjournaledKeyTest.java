@@ -22,7 +22,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A host answers a keyed HTTP update while its store is away, and dies. The key is sent again. */
 final class UnjournaledKeyTest {
-  private final TickerCluster ticker = new TickerCluster(1, 3);
+  private final LostCommits lostCommits = new LostCommits();
+  private final TickerCluster ticker = new TickerCluster(1, 3, lostCommits);
   private final World world = ticker.world;
 
   /** With no stall the answer waits a second for the journal. After a lull a stand-in gives it. */
@@ -127,32 +128,38 @@ final class UnjournaledKeyTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 7, 130})
-  void andThoughItsCommitHasToBeSentAgain(int offsetMs) {
-    SimLinks.Cut partition = ticker.cut((from, to) -> !from.region().equals(to.region()));
-    world.runForMs(5000L + offsetMs);
-    ticker.cluster.links().loseBehindCuts();
-    // By chance, the host may take over a second to learn of the loss. The store then counts as
-    // away.
-    Request first;
-    long tookMs;
-    int updates = 0;
-    do {
-      world.runForMs(updates == 0 ? 0 : 5000);
-      first = ticker.tick(true);
-      SimLinks.Cut delay = storeGoesAway(0);
-      world.after(20 * World.MS, () -> ticker.cluster.links().remove(delay));
-      long beganMs = world.millis();
-      assertThat(overHttp(first, false)).isInstanceOf(Answer.Tentative.class);
-      tookMs = world.millis() - beganMs;
-    } while (++updates < 10 && tookMs >= 1000);
-    assertThat(tookMs).isLessThan(1000);
-    cutPowerAndHeal(partition);
+  @CsvSource({
+    "0, 1",
+    "7, 1",
+    "130, 1",
+    "0, 300",
+    "7, 300",
+    "130, 300",
+    "0, 900",
+    "7, 900",
+    "130, 900"
+  })
+  void andThoughItsCommitHasToBeSentAgain(int offsetMs, int reportAfterMs) {
+    Request first = ticker.tick(true);
+    loseItsCommitAndThenThePower(first, offsetMs, reportAfterMs);
 
     assertThat(overHttp(ticker.tick(true), true)).isInstanceOf(Answer.Confirmed.class);
     assertThat(overHttp(first, true)).isInstanceOf(Answer.Confirmed.class);
     assertThat(ticker.latest(TickerRef.Requests.late(KEY))).isZero();
-    assertThat(ticker.latest(TickerRef.Requests.ticks(KEY))).isEqualTo(updates + 1);
+    assertThat(ticker.latest(TickerRef.Requests.ticks(KEY))).isEqualTo(2);
+  }
+
+  /** The store then counts as away, so the answer is given with nothing on any disk (K18). */
+  @Test
+  void butIfTheLossIsToldOnlyAfterASecondItsRepeatIsAppliedOnceAsANewCall() {
+    Request first = ticker.tick(true);
+    loseItsCommitAndThenThePower(first, 0, 1400);
+
+    assertThat(overHttp(ticker.tick(true), true)).isInstanceOf(Answer.Confirmed.class);
+    assertThat(overHttp(first, true)).isInstanceOf(Answer.Confirmed.class);
+    assertThat(overHttp(first, true)).isInstanceOf(Answer.Confirmed.class);
+    assertThat(ticker.latest(TickerRef.Requests.late(KEY))).isOne();
+    assertThat(ticker.latest(TickerRef.Requests.ticks(KEY))).isEqualTo(2);
   }
 
   /** The link fails too late for the host to know, so the note never arrives. */
@@ -260,6 +267,19 @@ final class UnjournaledKeyTest {
     ticker.cut((from, to) -> from == other.process() && to == owner.process());
 
     assertThat(overHttp(ticker.tick(true), true)).isInstanceOf(Answer.Confirmed.class);
+  }
+
+  private void loseItsCommitAndThenThePower(Request update, int offsetMs, int reportAfterMs) {
+    SimLinks.Cut partition = ticker.cut((from, to) -> !from.region().equals(to.region()));
+    world.runForMs(5000L + offsetMs);
+    ticker.cluster.links().loseBehindCuts();
+    SimLinks.Cut delay = storeGoesAway(0);
+    lostCommits.begin(reportAfterMs);
+    world.after(20 * World.MS, () -> ticker.cluster.links().remove(delay));
+    world.after(20 * World.MS, lostCommits::end);
+    assertThat(overHttp(update, false)).isInstanceOf(Answer.Tentative.class);
+    assertThat(lostCommits.count()).isPositive();
+    cutPowerAndHeal(partition);
   }
 
   private void cutPowerAndHeal(SimLinks.Cut partition) {
