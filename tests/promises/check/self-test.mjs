@@ -125,6 +125,7 @@ const FLAWS = [
   ["R4 R36", "a copy is 7 s behind, and does not say so", (r) => set(r.longAfter, view(5, [11, 12, 13, 14, 15]))],
   ["R5.a", "a cut-off region refuses a view", (r) => set(r.cutView, refused)],
   ["R5.b", "a region without its store refuses a view", (r) => set(r.inStall, refused)],
+  ["R5.b", "a busy actor's view is refused while every store is away", (r) => set(r, { everyStore: { ...r.stall, kind: "every-store" }, inStall: { ...r.inStall, ...refused } })],
   ["R5.c", "a tentative update never gets a verdict", (r) => set(r.verdict16, { status: "tentative" })],
   ["R5.c R1.a", "a receipt says confirmed of an update that was dropped", (r) => set(r.verdict16, { status: "confirmed" })],
   ["R5.d", "a tentative update is lost", (r) => set(r.verdict16, { lost: true })],
