@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The store of a cluster's only region goes back to a copy that lacks an update. */
 final class OnlyRegionGoesBackTest {
@@ -106,6 +107,14 @@ final class OnlyRegionGoesBackTest {
     Answer read = ask(SingleProbeRef.Requests.look("purse"));
     assertThat(read).isInstanceOf(Answer.Confirmed.class);
     assertThat(Objects.requireNonNull(HistoryRecorder.sight(read)).log()).containsExactly(1L, 2L);
+  }
+
+  @Test
+  @ExpectedToFail("K7")
+  void anUpdateThatWasConfirmedAsItsHostDiedIsMissedToo() {
+    loseTheLastUpdateAndItsHostAfterMs(0);
+
+    assertStops();
   }
 
   private void loseTheLastUpdateAndItsHostAfterMs(int ms) {
