@@ -36,6 +36,31 @@ final class UnknownTermsTest {
     putBackBehindTheGroup(_ -> {}, UnknownTermsTest::damageBoth);
   }
 
+  /** A stated limit (S8): neither history has a list of its terms. */
+  @Test
+  void butNotAlwaysIfTheGroupWentOnUnderThatReleaseToo() {
+    assertThat(
+            failuresOf(
+                TIMINGS,
+                (cluster, episodes) -> {
+                  Consumer<SimDisk> upgrade =
+                      newer -> {
+                        forgetTerms(newer);
+                        List<StoreMachine> others =
+                            cluster.machines.stream().filter(StoreMachine::isReady).toList();
+                        assertThat(others).hasSize(2);
+                        others.forEach(it -> it.halt(false));
+                        others.forEach(it -> forgetTerms(it.disk));
+                        others.forEach(StoreMachine::start);
+                      };
+                  StoreMachine returning =
+                      putBack(cluster, episodes, 1, 30_000, UnknownTermsTest::forgetTerms, upgrade);
+
+                  assertThat(keepsData(returning)).as("it is kept:%s", cluster.status()).isTrue();
+                }))
+        .isNotEmpty();
+  }
+
   @Test
   void aDiskOfALaterTermDisplacesNoSoundOneThoughItIsFromAnOlderRelease() {
     putBackAheadOfTheGroup(UnknownTermsTest::forgetTerms, UnknownTermsTest::forgetTerms);
