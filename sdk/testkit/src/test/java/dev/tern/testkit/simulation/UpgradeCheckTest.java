@@ -13,6 +13,7 @@ import dev.tern.core.schema.UpgradeCheck;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The first build on what an earlier release recorded. */
 final class UpgradeCheckTest {
@@ -41,6 +42,15 @@ final class UpgradeCheckTest {
     assertThat(UpgradeCheck.objectionToTypes(upgraded, schema(GROWN + " int gems;"), false))
         .isEmpty();
     assertThat(UpgradeCheck.objectionToTypes(unchanged, schema(GROWN), false)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("D110")
+  void aListDoesNotBecomeADequeAfterOneUnmarkedSchema() {
+    SchemaHistory old = recordedWith(TypeQualifiers.NONE, "List<String> turns;");
+
+    assertThat(UpgradeCheck.objectionToTypes(old, schema("Deque<String> turns;"), false))
+        .isNotEmpty();
   }
 
   @Test
