@@ -172,6 +172,24 @@ final class BackupGapsTest {
     assertThat(version(drill, "south", friend)).isEqualTo(2);
   }
 
+  /** The backup begins again, and so has the later gift too. */
+  @Test
+  void aRestartOfAWholeRegionLosesNoLetter() {
+    deployTheMarket(drill);
+    drill.call("south", SingleTraderRef.Requests.books(friend).withMoveHere());
+    give(1);
+
+    CompletableFuture<BackupManifest> backup = begin();
+    drill.world.runForMs(1000);
+    give(2);
+    drill.region("west").nodes().forEach(SimNode::crash);
+    drill.region("west").nodes().forEach(SimNode::start);
+
+    assertThat(giftsAfterRestoring(backup)).as("%s", drill.backupProgress).containsExactly(2L, 2L);
+    drill.world.runForMs(2000);
+    assertThat(version(drill, "south", friend)).isEqualTo(2);
+  }
+
   @Test
   void lettersGoOnWhileTheCommandIsAwayAndItThenBeginsAgain() {
     deployTheMarket(drill);
