@@ -198,8 +198,9 @@ class SchemaChangeIT {
           "up --regions 1 --nodes 1 --loops 1 --heap-mib 256 --app %s --base-port %d"
               .formatted(first, ClusterSpec.freeBasePort()));
       cluster.run("upgrade --app " + compile(FIRST.replace("10_000", "20_000")));
-      assertThat(cluster.attempt("check --app " + compile(CAREFUL)).output())
-          .contains("A node would admit it");
+      TestCluster.Outcome admitted = cluster.attempt("check --app " + compile(CAREFUL));
+      assertThat(admitted.exitCode()).isEqualTo(3);
+      assertThat(admitted.output()).contains("A node would admit it");
       cluster.run("upgrade --app " + first);
       List<Long> pids = pids(cluster);
 

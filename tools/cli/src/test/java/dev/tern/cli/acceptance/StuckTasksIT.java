@@ -52,7 +52,9 @@ class StuckTasksIT {
       until("the task's end", () -> rogues.count("Rogue/bo"), count -> count == 1);
       awaitStuck(cluster, 0);
       assertThat(rogues.count("Rogue/di")).isZero();
-      assertThat(cluster.attempt(check).output())
+      TestCluster.Outcome admitted = cluster.attempt(check);
+      assertThat(admitted.exitCode()).isEqualTo(3);
+      assertThat(admitted.output())
           .contains("drops the task Rogue.relay", "A node would admit it", "call Rogue.relay");
     }
   }
