@@ -5,6 +5,8 @@ This page checks both for the changes since `c06151e8`. The judgements are model
 
 ## Tests that were loosened
 
+All but the audit's `combined` have since been made strict again. K7's and D110's cases are marked as expected to fail.
+
 | check | what it no longer catches | the edit that restores it |
 | --- | --- | --- |
 | `SafeguardsTest#aRestoreEndsTheWatchesThatHaveSeenMore…` | The update after the restore was taken out, and **that hides a regression.** `WatchCursor.undoes`, `StandingQuery.evaluated` and `ClientWatches.checked` compare versions. One update now leaps past every old mark, so a watch that saw lost updates goes on and is not told. | Put `appendToBoth("south", 4)` back after the restore, and expect a new watch's one version to be 2 modulo 1,000,000. To pass, a watch must compare with the version that the actor leapt from. |

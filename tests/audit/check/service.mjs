@@ -5,7 +5,6 @@
 // still until then with their connections open; then they resume, or with `dies` never answer.
 // `clock` is {region, offsetMs}, for a node there whose wall clock is wrong.
 // `stalls` names a region whose disks all stall while its node `dead` is killed. `leaves` names a region that will join again.
-// `waits` names a region that restarted while cut off, and so serves only its multi-instance actors.
 import { isCall, isFinal } from '../record/client.mjs';
 import { groupBy } from './history.mjs';
 
@@ -215,8 +214,7 @@ export function checkService(records, timeline, logs = '') {
   const calls = records.filter((record) => isCall(record) && !record.readBack && !record.witness);
   const toDeletedNode = (c) => c.status === 'unsent' && faults.some((f) => f.deletes && f.deletes === c.node && c.endMs > f.endMs);
   const fresh = calls.filter((c) => c.op !== 'receipt' && !c.retry && !run.heirs?.[c.region] && !toDeletedNode(c));
-  const mustWait = (c) => c.type !== 'MultiLog' && faults.some((f) => f.waits === c.region && overlaps(c, f));
-  const local = fresh.filter((call) => needsOnlyItsRegion(call) && timeline.mustServe(call) && !mustWait(call));
+  const local = fresh.filter((call) => needsOnlyItsRegion(call) && timeline.mustServe(call));
   const during = (f) => local.filter((c) => c.startMs > f.startMs + GRACE_MS && c.endMs < f.endMs);
   return [
     answeredInTime(calls, records.filter(({ op }) => op === 'stall'), timeline),
