@@ -43,7 +43,7 @@ All on one machine of 32 cores, from which a hypervisor took up to a half while 
 - **The memory budget is no proof.** Followers' logs, peers' queues and promoted hosts lie outside it. X4 is partly fixed, and S880 and KN17 are untried.
 - **The audit's `combined` is looser than it was.** [A stricter form](unlanded-audit-combined.diff) missed `serves-during` (96.56%) on busy cores, by refusals of minted keys between the end of its excuse and the heal. The other [loosened checks](replaced-tests.md) are strict again; those of K7 and D110 are expected to fail.
 - The audit's [move](audit-move.md) is incomplete. The scripts in `tests/lint/old-files.txt` are still excused from the lint, some that were changed too.
-- `OwnedActor`, `ShardMeta` and `TaskRun` are not split.
+- `OwnedActor` (657 lines), `ActorEffects`, `OwnershipRecord`, `Copy`, `CopyReplicator`, `BatchOrderer`, `ShardMeta` and `TaskRun` are not split.
 
 ## Not run
 
