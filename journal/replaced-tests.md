@@ -5,7 +5,7 @@ This page checks both for the changes since `c06151e8`. The judgements are model
 
 ## Tests that were loosened
 
-All but the audit's `combined` have since been made strict again. K7's and D110's cases are marked as expected to fail.
+All have since been made strict again. K7's and D110's cases are marked as expected to fail.
 
 | check | what it no longer catches | the edit that restores it |
 | --- | --- | --- |

@@ -210,6 +210,14 @@ test('a cut-off region that refuses tentative updates counts', () => {
   assert.equal(isMet('serves-during cut', meanwhile(accepted('a')), cut), true);
 });
 
+test('a region that waits for the others may refuse its minted keys, and nothing else', () => {
+  const mayRefuse = (waits, type, key) => isMet('serves-during wait',
+    history(type, [at(9000, write('a', { key, status: 'refused' }))]), [{ what: 'wait', waits, startMs: 0, endMs: 20_000 }]);
+  assert.equal(mayRefuse('east', 'SingleLog', '~k'), true);
+  assert.equal(mayRefuse('west', 'SingleLog', '~k'), false);
+  assert.equal(mayRefuse('east', 'MultiLog', 'k'), false);
+});
+
 test('a cluster that never recovers, or answers nothing, counts', () => {
   assert.equal(isMet('serves-at-the-end', history('Counter', [at(59_000, read({ status: 'refused' }))])), false);
   assert.equal(isMet('serves-at-the-end', []), false);

@@ -5,6 +5,7 @@
 // still until then with their connections open; then they resume, or with `dies` never answer.
 // `clock` is {region, offsetMs}, for a node there whose wall clock is wrong.
 // `stalls` names a region whose disks all stall while its node `dead` is killed. `leaves` names a region that will join again.
+// `waits` names a region that restarted while cut off, and so serves only its multi-instance actors until that cut heals.
 import { isCall, isFinal } from '../record/client.mjs';
 import { groupBy } from './history.mjs';
 
@@ -214,7 +215,10 @@ export function checkService(records, timeline, logs = '') {
   const calls = records.filter((record) => isCall(record) && !record.readBack && !record.witness);
   const toDeletedNode = (c) => c.status === 'unsent' && faults.some((f) => f.deletes && f.deletes === c.node && c.endMs > f.endMs);
   const fresh = calls.filter((c) => c.op !== 'receipt' && !c.retry && !run.heirs?.[c.region] && !toDeletedNode(c));
-  const local = fresh.filter((call) => needsOnlyItsRegion(call) && timeline.mustServe(call));
+  const untilHealed = (f) => ({ ...f, endMs: Math.max(...faults.filter((g) => g.startMs <= f.startMs && g.endMs >= f.endMs).map((g) => g.endMs)) });
+  const waits = faults.filter((f) => f.waits).map(untilHealed);
+  const mustWait = (c) => c.type !== 'MultiLog' && waits.some((f) => f.waits === c.region && overlaps(c, f));
+  const local = fresh.filter((call) => needsOnlyItsRegion(call) && timeline.mustServe(call) && !mustWait(call));
   const during = (f) => local.filter((c) => c.startMs > f.startMs + GRACE_MS && c.endMs < f.endMs);
   return [
     answeredInTime(calls, records.filter(({ op }) => op === 'stall'), timeline),

@@ -125,7 +125,7 @@ export const SCENARIOS = {
         await seconds(6);
         await Promise.all([crash(c, 'oregon-1', 3, disk.empty), isolate(c, 'virginia-1', 8)]);
         await powerLoss(c, c.names('oregon'), 2, 'oregon');
-        await c.during('oregon waits for the others', silent(...c.names('oregon')), () => seconds(15));
+        await c.during('oregon waits for the others', { waits: 'oregon' }, () => seconds(15));
       }),
       (c) => cut(c, '--no-detour --flap 2 virginia frankfurt', () =>
         Promise.all([pause(c, ['virginia-2'], 6), powerLoss(c, ['frankfurt-3'], 6), crash(c, 'oregon-2', 6, disk.flipBits)])),
