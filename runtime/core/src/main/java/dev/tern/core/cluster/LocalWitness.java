@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.stream.Stream;
 
 /**
@@ -13,7 +14,7 @@ import java.util.stream.Stream;
  * memory does not go back with the store.
  */
 public record LocalWitness(Address address, long run) {
-  /** Every host writes to each of them, so a large region has only a few. */
+  /** Every host of a store group writes to each of them, so a large region has only a few. */
   private static final int MOST = 5;
 
   /**
@@ -21,9 +22,25 @@ public record LocalWitness(Address address, long run) {
    * name, so that after a restart those are asked whose disks hold the marks.
    */
   static List<LocalWitness> among(Assignment assignment) {
+    return among(assignment, Comparator.comparing(Member::node));
+  }
+
+  /**
+   * Those of a later store group than the first. Each commit is told to them, so each group has
+   * its own, which change little as nodes come and go.
+   */
+  static List<LocalWitness> among(Assignment assignment, int group) {
+    return among(assignment, Comparator.comparingLong(it -> rank(it.node(), group)));
+  }
+
+  private static long rank(String node, int group) {
+    return new SplittableRandom((long) node.hashCode() << 32 | group).nextLong();
+  }
+
+  private static List<LocalWitness> among(Assignment assignment, Comparator<Member> order) {
     Map<String, Integer> taken = new HashMap<>();
     Map<Member, Integer> turns = new HashMap<>();
-    List<Member> hosts = firstHosts(assignment).sorted(Comparator.comparing(Member::node)).toList();
+    List<Member> hosts = firstHosts(assignment).sorted(order).toList();
     for (Member host : hosts) {
       turns.put(host, taken.merge(host.zone(), 1, Integer::sum));
     }

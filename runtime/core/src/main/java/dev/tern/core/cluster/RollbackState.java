@@ -49,6 +49,7 @@ public final class RollbackState {
   /** For each group of the store, the last cold start under which this host has fenced a shard. */
   private final Map<Integer, Long> coldStarts = new TreeMap<>();
 
+  private final Map<Integer, List<LocalWitness>> otherWitnessesByGroup = new TreeMap<>();
   private List<LocalWitness> witnesses = List.of();
   private List<LocalWitness> otherWitnesses = List.of();
 
@@ -195,9 +196,16 @@ public final class RollbackState {
     return !stopped() && database.tooFew() ? DatabaseWitnesses.TOO_FEW : problem;
   }
 
-  /** The region's own witnesses, but for this host. */
-  public List<LocalWitness> otherWitnesses() {
-    return otherWitnesses;
+  /** A store group's witnesses in its own region, but for this host. A database has one set. */
+  public List<LocalWitness> otherWitnesses(int group) {
+    return group == 0 || ofDatabase.getAsBoolean()
+        ? otherWitnesses
+        : otherWitnessesByGroup.computeIfAbsent(
+            group, _ -> butSelf(LocalWitness.among(chart.assignment(), group)));
+  }
+
+  private List<LocalWitness> butSelf(List<LocalWitness> all) {
+    return all.stream().filter(it -> !it.address().equals(self)).toList();
   }
 
   /** How many there are, with this host if it is one. */
@@ -214,7 +222,8 @@ public final class RollbackState {
     List<LocalWitness> former = witnesses;
     witnesses = LocalWitness.among(latest);
     database.assigned(latest);
-    otherWitnesses = witnesses.stream().filter(it -> !it.address().equals(self)).toList();
+    otherWitnesses = butSelf(witnesses);
+    otherWitnessesByGroup.clear();
     if (ofDatabase.getAsBoolean()
         && hosts.assigned(former, otherWitnesses.size() < witnesses.size())) {
       otherWitnesses.forEach(it -> ask(it.address()));

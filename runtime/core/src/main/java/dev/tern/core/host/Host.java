@@ -100,7 +100,7 @@ public final class Host implements ShardHost {
     PendingWork chores =
         new PendingWork(loop, () -> links.sent() + stats.count(HostStats.Event.ACTOR_LOADED));
     marks =
-        new CommitMarkGossip(loop, network, cluster, standby.gate(), store::mayFailOverToALateCopy);
+        new CommitMarkGossip(loop, network, cluster, standby.gate(), store);
     quarantine = new Quarantine(loop, network, cluster, catalog, stats);
     context =
         new HostContext(

@@ -156,8 +156,8 @@ final class HostDispatcher {
         || context.cluster().topology().lost(envelope.from())) {
       return;
     }
-    if (envelope.body() instanceof ShardMessage.Marks marks) {
-      context.marks().receive(from, envelope.from(), marks.notes());
+    if (envelope.body() instanceof ShardMessage.AboutMarks marks) {
+      context.marks().receive(from, envelope.from(), marks);
       return;
     }
     if (envelope.body() instanceof ShardMessage.Offences offences) {

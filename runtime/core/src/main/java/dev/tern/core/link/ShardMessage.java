@@ -67,8 +67,21 @@ public sealed interface ShardMessage {
   /** An await from a topic to the topic in its actor's region, or a change on the way back. */
   record Watching(ActorId actor, CallMessage message) implements AboutActor {}
 
-  /** The notes of any number of shards, whichever one its envelope names. */
-  record Marks(List<CommitMarkMessage> notes) implements ShardMessage {}
+  /** A message about any number of shards' marks, whichever one its envelope names. */
+  sealed interface AboutMarks extends ShardMessage {}
+
+  record Marks(List<CommitMarkMessage> notes) implements AboutMarks {}
+
+  /**
+   * Gives a witness in the sender's region the marks of a commit that waits for it.
+   *
+   * @param witness the sender's number for the receiver
+   * @param marks each after the number of its shard
+   */
+  record HoldMarks(long round, int witness, byte[] marks) implements AboutMarks {}
+
+  /** The answer to {@link HoldMarks}. */
+  record MarksHeld(long round, int witness) implements AboutMarks {}
 
   /** Stops of letters, from one region's keeper of bans to another's. Not acknowledged. */
   record Offences(byte[] packed) implements ShardMessage {}

@@ -148,7 +148,7 @@ public final class Ownership {
         }
       }
       case ShardMessage.Watching _,
-          ShardMessage.Marks _,
+          ShardMessage.AboutMarks _,
           ShardMessage.Offences _,
           ShardMessage.Forward _,
           ShardMessage.Relay _,

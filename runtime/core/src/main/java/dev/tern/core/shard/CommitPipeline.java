@@ -312,9 +312,7 @@ public final class CommitPipeline {
       case Result.Ok<int[]> ok -> {
         flight.stale = ok.value();
         resendMs = FIRST_RESEND_MS;
-        if (flight.written instanceof long[] written) {
-          flight.witnesses = new WitnessWait(flight.shards, written, ok.value());
-        }
+        flight.witnesses = WitnessWait.begin(host, group, flight.shards, flight.written, ok.value());
         advance();
       }
       case Result.Failed<int[]> refusal when refusal.forGood() -> abandon(flight, refusal.reason());
@@ -430,8 +428,8 @@ public final class CommitPipeline {
     final List<Shard> shards;
     final long[] sequences;
 
-    /** Each shard's {@link Shard#writtenSequence}, if the commit must be witnessed. */
-    final long @Nullable [] written;
+    /** Each shard's {@link Shard#writtenSequence}. */
+    final long[] written;
 
     final OutputGate gate;
     int verdictBytes;
@@ -440,7 +438,7 @@ public final class CommitPipeline {
     boolean resent;
     boolean sentFirst;
     int @Nullable [] stale;
-    @Nullable WitnessWait witnesses;
+    WitnessWait witnesses = WitnessWait.NONE;
 
     Flight(Commit commit, boolean writes, List<Shard> shards, OutputGate gate) {
       this.commit = commit;
@@ -449,14 +447,12 @@ public final class CommitPipeline {
       this.gate = gate;
       this.sequences = new long[shards.size()];
       Arrays.setAll(sequences, i -> shards.get(i).sealedSequence());
-      this.written =
-          host.store().mayFailOverToALateCopy()
-              ? shards.stream().mapToLong(Shard::writtenSequence).toArray()
-              : null;
+      this.written = new long[shards.size()];
+      Arrays.setAll(written, i -> shards.get(i).writtenSequence());
     }
 
     boolean settled() {
-      return stale != null && (witnesses == null || witnesses.over());
+      return stale != null && witnesses.over();
     }
 
     /** Whether the store had confirmed every earlier batch of its shards when this was sent. */

@@ -1,6 +1,6 @@
 package dev.tern.core.shard;
 
-import dev.tern.core.link.CommitMarkMessage;
+import dev.tern.core.link.ShardMessage;
 import dev.tern.core.port.Peer;
 import dev.tern.core.store.Store;
 import java.util.List;
@@ -11,7 +11,10 @@ public interface MarkExchange {
   ShardWitnesses witnessesOf(Shard shard, long coldStart);
 
   /** Answers down the connection, since a region that has gone back may be at unknown hosts. */
-  void receive(Peer from, int region, List<CommitMarkMessage> notes);
+  void receive(Peer from, int region, ShardMessage.AboutMarks message);
+
+  /** As {@link WitnessWait#begin}, for Tern's own store. */
+  WitnessWait tellStored(int group, List<Shard> shards, long[] written, int[] stale);
 
   /** Lets go of a shard that has been closed. */
   void remove(Shard shard);

@@ -75,6 +75,15 @@ public interface ShardWitnesses {
 
   void confirmed(long sequence);
 
+  /**
+   * The mark that the witnesses of Tern's own store must hold before the shard shows what this
+   * batch wrote, or with 0 what is confirmed. {@link CommitMark#NONE} if they do.
+   */
+  CommitMark unwitnessed(long sequence);
+
+  /** Says that most of them hold it. */
+  void witnessed(CommitMark mark);
+
   /** Until then the shard has shown nothing, and would not hear their answers. */
   boolean consulted();
 

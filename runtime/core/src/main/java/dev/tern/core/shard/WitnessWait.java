@@ -1,41 +1,33 @@
 package dev.tern.core.shard;
 
-import dev.tern.core.link.CommitMark;
-import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
 
 /**
- * What a commit or fence check still waits for, if the store that has passed it may lose commits in
- * a failover: this one, or those of a successor.
+ * What a commit or fence check still waits for once the store has passed it, so that a store which
+ * loses what it shows would be found out. {@link CommitPipeline#witnessed} is told when it may be
+ * over.
  */
-final class WitnessWait {
-  private record Batch(Shard shard, CommitMark mark, long round) {}
+public interface WitnessWait {
+  WitnessWait NONE = () -> true;
 
-  private final ArrayDeque<Batch> unwitnessed = new ArrayDeque<>();
+  boolean over();
 
   /**
-   * Has the witnesses of each shard asked, and told of the batch that the store has taken.
+   * Begins the wait for shards of one store group.
    *
    * @param written the number of each shard's batch, or 0 if it wrote nothing
    */
-  WitnessWait(List<Shard> shards, long[] written, int[] stale) {
-    for (int i = 0; i < shards.size(); i++) {
-      Shard shard = shards.get(i);
-      if (!shard.closed()
-          && shard.witnesses().consulted()
-          && Arrays.stream(stale).noneMatch(it -> it == shard.number())) {
-        CommitMark mark = written[i] == 0 ? CommitMark.NONE : shard.witnesses().stored(written[i]);
-        unwitnessed.add(new Batch(shard, mark, shard.witnesses().ask()));
-      }
-    }
+  static WitnessWait begin(
+      HostContext host, int group, List<Shard> shards, long[] written, int[] stale) {
+    return host.store().mayFailOverToALateCopy()
+        ? new SavedMarksWait(shards, written, stale)
+        : host.marks().tellStored(group, shards, written, stale);
   }
 
-  boolean over() {
-    while (unwitnessed.peek() instanceof Batch(Shard shard, CommitMark mark, long round)
-        && !shard.witnesses().awaitedFor(mark, round)) {
-      unwitnessed.remove();
-    }
-    return unwitnessed.isEmpty();
+  /** Whether a shard is still open, and was not among those that the store found stale. */
+  static boolean passed(Shard shard, int[] stale) {
+    return !shard.closed()
+        && (stale.length == 0 || Arrays.stream(stale).noneMatch(it -> it == shard.number()));
   }
 }

@@ -3,6 +3,7 @@ package dev.tern.core.store;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.Limits;
+import dev.tern.core.port.Address;
 import dev.tern.core.port.Result;
 import java.util.List;
 import java.util.Optional;
@@ -85,6 +86,11 @@ public interface Store {
    * commits. A commit then counts only once its marks are on the nodes' own disks.
    */
   default boolean mayFailOverToALateCopy() {
+    return false;
+  }
+
+  /** Whether a host's node is known to have one of a group's replicas. */
+  default boolean hasReplicaOn(int group, Address host) {
     return false;
   }
 

@@ -45,12 +45,23 @@ final class CommitHistory {
     return committed;
   }
 
+  /** What {@link #committed} will be once the batch with this number is confirmed. */
+  CommitMark through(long sequence) {
+    CommitMark latest = committed;
+    for (CommitMark mark : unconfirmed) {
+      latest = mark.sequence() <= sequence ? mark : latest;
+    }
+    return latest;
+  }
+
   long lastEarlierEpoch() {
     return earlier.isEmpty() ? 0 : earlier.getLast().epoch();
   }
 
+  /** A witness may be told of this run's batch before it is confirmed, but not before it is stored. */
   boolean holds(CommitMark mark) {
     return mark.equals(CommitMark.NONE)
+        || unconfirmed.contains(mark)
         || committed.covers(mark)
         || earlier.stream().anyMatch(it -> it.covers(mark))
         || (earlier.size() > KEPT_EPOCHS && mark.epoch() < earlier.getFirst().epoch());

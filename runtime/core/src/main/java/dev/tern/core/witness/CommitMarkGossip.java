@@ -14,6 +14,7 @@ import dev.tern.core.port.Peer;
 import dev.tern.core.shard.MarkExchange;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.ShardWitnesses;
+import dev.tern.core.shard.WitnessWait;
 import dev.tern.core.standby.StandbyGate;
 import dev.tern.core.store.Store;
 import java.util.ArrayList;
@@ -23,9 +24,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,7 +46,7 @@ public final class CommitMarkGossip implements MarkExchange {
   private final Network network;
   private final Cluster cluster;
   private final StandbyGate gate;
-  private final BooleanSupplier ofDatabase;
+  private final Store store;
   private final @Nullable RollbackDetector[] shards = new RollbackDetector[Limits.SHARDS];
   private final BitSet unfinished = new BitSet(Limits.SHARDS);
   private final Map<Destination, List<CommitMarkMessage>> outgoing = new LinkedHashMap<>();
@@ -55,7 +56,11 @@ public final class CommitMarkGossip implements MarkExchange {
 
   private final LatestCommitMarks remembered;
   private final SettledRounds settled;
-  private List<LocalWitness> neighbours = List.of();
+  private final StoredMarkRounds stored;
+
+  /** For each store group. */
+  private List<List<LocalWitness>> neighbours = List.of();
+
   private Map<LocalWitness, String> nodes = Map.of();
   private long topologyVersion;
   private int region;
@@ -65,12 +70,13 @@ public final class CommitMarkGossip implements MarkExchange {
   private boolean roundScheduled;
 
   public CommitMarkGossip(
-      Loop loop, Network network, Cluster cluster, StandbyGate gate, BooleanSupplier ofDatabase) {
+      Loop loop, Network network, Cluster cluster, StandbyGate gate, Store store) {
     this.gate = gate;
     this.loop = loop;
     this.network = network;
     this.cluster = cluster;
-    this.ofDatabase = ofDatabase;
+    this.store = store;
+    this.stored = new StoredMarkRounds(loop, store, this);
     this.remembered = new LatestCommitMarks(loop, cluster);
     this.settled =
         new SettledRounds(
@@ -93,7 +99,20 @@ public final class CommitMarkGossip implements MarkExchange {
   }
 
   @Override
-  public void receive(Peer from, int region, List<CommitMarkMessage> notes) {
+  public WitnessWait tellStored(int group, List<Shard> passed, long[] written, int[] stale) {
+    return stored.begin(group, passed, written, stale);
+  }
+
+  @Override
+  public void receive(Peer from, int region, ShardMessage.AboutMarks message) {
+    switch (message) {
+      case ShardMessage.Marks it -> receive(from, region, it.notes());
+      case ShardMessage.HoldMarks it -> from.send(withinRegion(stored.hold(it)));
+      case ShardMessage.MarksHeld it -> stored.heard(it);
+    }
+  }
+
+  private void receive(Peer from, int region, List<CommitMarkMessage> notes) {
     List<CommitMarkMessage> answers = new ArrayList<>();
     for (CommitMarkMessage note : notes) {
       if (region == cluster.region() && note.question() != 0) {
@@ -189,9 +208,14 @@ public final class CommitMarkGossip implements MarkExchange {
     return others;
   }
 
-  /** The other hosts of this region that take part. */
-  List<LocalWitness> neighbours() {
-    return neighbours;
+  /** The witnesses of a store group in this region, but for this host. */
+  List<LocalWitness> neighbours(int group) {
+    return group < neighbours.size() ? neighbours.get(group) : List.of();
+  }
+
+  /** How many each group has, with this host if it is one. */
+  int witnessCount() {
+    return cluster.storeTrust().witnessCount();
   }
 
   /** Beside a database, the first host of every node, with the node's name. */
@@ -219,17 +243,18 @@ public final class CommitMarkGossip implements MarkExchange {
 
   /** Asks for no answer. A shard does that itself, once it is no longer written to. */
   private void tellRegion(BitSet moved) {
-    List<CommitMarkMessage> notes =
-        moved.stream().mapToObj(it -> CommitMarkMessage.notice(it, remembered(it))).toList();
-    for (LocalWitness host : neighbours) {
-      send(new Destination(cluster.region(), network.peer(host.address())), notes);
+    for (int shard = moved.nextSetBit(0); shard >= 0; shard = moved.nextSetBit(shard + 1)) {
+      CommitMarkMessage note = CommitMarkMessage.notice(shard, remembered(shard));
+      for (LocalWitness host : neighbours(Store.groupOf(shard, store.groups()))) {
+        send(host, note);
+      }
     }
   }
 
   boolean hasWitnesses() {
     return others().length > 0
-        || !neighbours.isEmpty()
-        || ofDatabase.getAsBoolean()
+        || !neighbours(0).isEmpty()
+        || store.mayFailOverToALateCopy()
         || cluster.storeTrust().mayLackRegions();
   }
 
@@ -261,6 +286,14 @@ public final class CommitMarkGossip implements MarkExchange {
 
   void send(LocalWitness host, CommitMarkMessage note) {
     queue(new Destination(cluster.region(), network.peer(host.address())), note);
+  }
+
+  void send(LocalWitness host, ShardMessage.HoldMarks marks) {
+    network.peer(host.address()).send(withinRegion(marks));
+  }
+
+  private ShardEnvelope withinRegion(ShardMessage message) {
+    return new ShardEnvelope(cluster.region(), cluster.region(), 0, message);
   }
 
   private void queue(Destination to, CommitMarkMessage note) {
@@ -298,9 +331,9 @@ public final class CommitMarkGossip implements MarkExchange {
 
   private void clusterChanged() {
     int[] now = others();
-    List<LocalWitness> near = cluster.storeTrust().otherWitnesses();
+    List<List<LocalWitness>> near = IntStream.range(0, store.groups()).mapToObj(cluster.storeTrust()::otherWitnesses).toList();
     Map<LocalWitness, String> all =
-        ofDatabase.getAsBoolean() ? cluster.storeTrust().databaseWitnesses().nodes() : Map.of();
+        store.mayFailOverToALateCopy() ? cluster.storeTrust().databaseWitnesses().nodes() : Map.of();
     if (!all.equals(nodes)
         || !Arrays.equals(now, attendedOthers)
         || !near.equals(neighbours)
@@ -311,6 +344,7 @@ public final class CommitMarkGossip implements MarkExchange {
       Arrays.stream(shards).filter(Objects::nonNull).forEach(RollbackDetector::unsettle);
       unfinished.set(0, shards.length);
       loop.execute(this::round);
+      loop.execute(stored::repeat);
     }
   }
 }

@@ -6,6 +6,7 @@ import dev.tern.core.link.CommitMark;
 import dev.tern.core.link.CommitMarkMessage;
 import dev.tern.core.link.CommitStamp;
 import dev.tern.core.shard.Shard;
+import dev.tern.core.store.Store;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
@@ -65,6 +66,7 @@ final class LocalWitnesses {
   private final CommitHistory history;
   private final DatabaseWitnesses region;
   private final boolean ofDatabase;
+  private final int group;
   private final WitnessSet set;
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>(0);
   private List<LocalWitness> hosts = List.of();
@@ -87,6 +89,7 @@ final class LocalWitnesses {
     this.history = history;
     this.region = shard.host().cluster().storeTrust().databaseWitnesses();
     this.ofDatabase = shard.host().store().mayFailOverToALateCopy();
+    this.group = Store.groupOf(shard.number(), shard.host().store().groups());
     this.set =
         new WitnessSet(
             shard,
@@ -115,13 +118,13 @@ final class LocalWitnesses {
    */
   boolean mostAnswered() {
     long silent = current().stream().filter(it -> it.ofRegion && !it.answered).count();
-    return (silent == 0 || 2 * silent < shard.host().cluster().storeTrust().witnessCount())
+    return (silent == 0 || 2 * silent < exchange.witnessCount())
         && (!ofDatabase || witnessed(found, 1));
   }
 
-  /** Beside a database all are worth a short wait, since one may have an old disk. */
+  /** All are worth a short wait, since those that answer first may have forgotten. */
   boolean enoughAnswered() {
-    return mostAnswered() && (!ofDatabase || allAnswered());
+    return mostAnswered() && allAnswered();
   }
 
   boolean allAnswered() {
@@ -302,14 +305,14 @@ final class LocalWitnesses {
   }
 
   private List<Neighbour> current() {
-    if (!hosts.equals(exchange.neighbours()) || !nodes.equals(exchange.nodes())) {
+    if (!hosts.equals(exchange.neighbours(group)) || !nodes.equals(exchange.nodes())) {
       regroup();
     }
     return neighbours;
   }
 
   private void regroup() {
-    hosts = exchange.neighbours();
+    hosts = exchange.neighbours(group);
     nodes = exchange.nodes();
     List<LocalWitness> asked = hosts;
     if (ofDatabase) {

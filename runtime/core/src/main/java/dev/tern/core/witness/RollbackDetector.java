@@ -32,6 +32,7 @@ final class RollbackDetector implements ShardWitnesses {
   private final RemoteNotes notes;
 
   private @Nullable Runnable opening;
+  private CommitMark heldByMost = CommitMark.NONE;
   private long askedAtMs;
   private long quorumAtMs = Long.MAX_VALUE;
   private boolean consulted;
@@ -254,6 +255,18 @@ final class RollbackDetector implements ShardWitnesses {
       }
       attendLater();
     }
+  }
+
+  /** A shard that is not trusted confirms nothing, and its store may be an old one. */
+  @Override
+  public CommitMark unwitnessed(long sequence) {
+    CommitMark mark = history.through(sequence);
+    return trusted && !contradicted && mark.isAfter(heldByMost) ? mark : CommitMark.NONE;
+  }
+
+  @Override
+  public void witnessed(CommitMark mark) {
+    heldByMost = heldByMost.orLater(mark);
   }
 
   @Override

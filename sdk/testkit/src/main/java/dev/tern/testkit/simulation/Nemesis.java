@@ -142,7 +142,7 @@ final class Nemesis {
       case LOSE_PEERS ->
           cut(Kind.NODE, node.name(), ms, between(isNode, it -> it.role() == Role.NODE));
       case STRAND ->
-          strand(node, pick(region.clients()).process(), world.random().nextBoolean(), ms);
+          strand(List.of(node), pick(region.clients()).process(), world.random().nextBoolean(), ms);
       case LOSE_STORE ->
           cut(Kind.NODE, node.name(), ms, between(isNode, it -> it.role() == Role.STORE));
       case CUT_NODES -> {
@@ -231,8 +231,11 @@ final class Nemesis {
     during(kind, place, ms, () -> cluster.links().remove(cut));
   }
 
-  void strand(SimNode node, SimProcess client, boolean keepsStore, long ms) {
-    Predicate<SimProcess> stranded = it -> it == client || it.name().equals(node.name());
+  /** Cuts some nodes of one region, and a client, off from all other nodes. */
+  void strand(List<SimNode> nodes, SimProcess client, boolean keepsStore, long ms) {
+    SimNode node = nodes.getFirst();
+    List<String> names = nodes.stream().map(SimNode::name).toList();
+    Predicate<SimProcess> stranded = it -> it == client || names.contains(it.name());
     node.region().nodes().forEach(it -> during(Kind.NODE, it.name(), ms, () -> {}));
     Predicate<SimProcess> lost =
         it -> it.role() == Role.NODE || (it.role() == Role.STORE && !keepsStore);

@@ -205,6 +205,10 @@ public final class Simulation {
 
   private void boot() {
     shape.regions().forEach(region -> workload.connect(cluster.start(region)));
+    // In a region of up to three nodes, commits then wait for no witness.
+    if (seed % 2 == 0) {
+      cluster.regions().forEach(it -> it.store().putOnEveryNode());
+    }
     awaitReady();
   }
 
@@ -302,7 +306,7 @@ public final class Simulation {
         .map(SimClient::region)
         .filter(region -> region.nodes().size() >= 3)
         .findFirst()
-        .ifPresent(region -> StrandedClient.play(this, region, StrandedClient::read));
+        .ifPresent(region -> StrandedClient.play(this, region, 0, StrandedClient::read));
   }
 
   /** After a crash of everything, asks for every receipt's verdict and every actor's state. */

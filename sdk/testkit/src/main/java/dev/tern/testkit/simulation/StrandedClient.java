@@ -13,8 +13,10 @@ import dev.tern.testkit.history.Intent;
 import dev.tern.testkit.history.ProbedActor;
 import dev.tern.testkit.probe.SingleProbeType;
 import dev.tern.testkit.world.World;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 
 /**
  * A client goes on calling a host that has been replaced, while another writes at the new one. A
@@ -27,19 +29,27 @@ final class StrandedClient {
 
   private StrandedClient() {}
 
-  static void play(Simulation run, SimRegion region, BiConsumer<Simulation, SimClient> call) {
+  /** The first nodes are the region's witnesses, and so many of them are cut off with the host. */
+  static void play(Simulation run, SimRegion region, int companions, BiConsumer<Simulation, SimClient> call) {
     World world = run.cluster.world();
     SimClient stranded = run.recorder.connect(region);
     SimClient free = run.recorder.connect(region);
     world.runForMs(3000);
     append(run, free);
     world.runForMs(1000);
-    run.nemesis.strand(host(stranded), stranded.process(), true, STRANDED_MS);
+    run.nemesis.strand(withCompanions(host(stranded), companions), stranded.process(), true, STRANDED_MS);
     for (long ms = 0; ms < STRANDED_MS; ms += CALL_GAP_MS) {
       call.accept(run, stranded);
       append(run, free);
       world.runForMs(CALL_GAP_MS);
     }
+  }
+
+  private static List<SimNode> withCompanions(SimNode host, int count) {
+    List<SimNode> all = host.region().nodes();
+    String coordinator = host.status().coordinator() instanceof Address it ? it.host() : "";
+    Stream<SimNode> others = all.stream().filter(it -> it != host && !it.name().equals(coordinator));
+    return Stream.concat(Stream.of(host), others.limit(count)).toList();
   }
 
   private static SimNode host(SimClient client) {

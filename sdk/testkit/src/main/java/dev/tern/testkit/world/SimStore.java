@@ -1,6 +1,7 @@
 package dev.tern.testkit.world;
 
 import dev.tern.core.Limits;
+import dev.tern.core.port.Address;
 import dev.tern.core.port.Result;
 import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.standby.Shipper;
@@ -53,6 +54,7 @@ public final class SimStore {
   private final Map<Integer, Map<Long, Long>> grantNanos = new HashMap<>();
   private long slowNanos;
   private boolean database;
+  private boolean onEveryNode;
   private int scansToFail;
 
   /** Each group's id is made of this. A count will do, since it does not go back with a copy. */
@@ -108,6 +110,11 @@ public final class SimStore {
   /** Has it stand for a database, which lies apart from the nodes. Call it before they run. */
   public void makeDatabase() {
     database = true;
+  }
+
+  /** Has it say that every node has a replica. That matters only with three nodes or fewer. */
+  public void putOnEveryNode() {
+    onEveryNode = true;
   }
 
   /** As connections do that have died while they were idle. */
@@ -271,6 +278,11 @@ public final class SimStore {
     @Override
     public boolean mayFailOverToALateCopy() {
       return database;
+    }
+
+    @Override
+    public boolean hasReplicaOn(int group, Address host) {
+      return onEveryNode;
     }
 
     @Override

@@ -2,6 +2,7 @@ package dev.tern.testkit.simulation;
 
 import dev.tern.testkit.cluster.RegionShape;
 import dev.tern.testkit.cluster.SimClient;
+import dev.tern.testkit.cluster.SimRegion;
 import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.world.FaultRates;
 import java.util.List;
@@ -19,7 +20,7 @@ enum Ambush {
   STRANDED_READER {
     @Override
     SeedReport play(long seed, Wiring wiring) {
-      return strand(seed, wiring, StrandedClient::read);
+      return strand(seed, wiring, 3, 0, StrandedClient::read);
     }
   },
 
@@ -27,7 +28,26 @@ enum Ambush {
   STRANDED_WRITER {
     @Override
     SeedReport play(long seed, Wiring wiring) {
-      return strand(seed, wiring, StrandedClient::append);
+      return strand(seed, wiring, 3, 0, StrandedClient::append);
+    }
+  },
+
+  /**
+   * A reader at a replaced host that still reaches three of its five witnesses, so that its commits
+   * and checks wait for them, and only the store can say that it has been replaced.
+   */
+  WITNESSED_READER {
+    @Override
+    SeedReport play(long seed, Wiring wiring) {
+      return strand(seed, wiring, 9, 3, StrandedClient::read);
+    }
+  },
+
+  /** The same, with a writer. */
+  WITNESSED_WRITER {
+    @Override
+    SeedReport play(long seed, Wiring wiring) {
+      return strand(seed, wiring, 9, 3, StrandedClient::append);
     }
   },
 
@@ -45,11 +65,13 @@ enum Ambush {
   abstract SeedReport play(long seed, Wiring wiring);
 
   private static SeedReport strand(
-      long seed, Wiring wiring, BiConsumer<Simulation, SimClient> call) {
-    Simulation run = new Simulation(seed, wiring, _ -> oneRegion(3, Set.of()));
+      long seed, Wiring wiring, int nodes, int companions, BiConsumer<Simulation, SimClient> call) {
+    Simulation run = new Simulation(seed, wiring, _ -> oneRegion(nodes, Set.of()));
     return run.run(
         () -> {
-          StrandedClient.play(run, run.cluster.regions().getFirst(), call);
+          SimRegion region = run.cluster.regions().getFirst();
+          region.store().putOnEveryNode();
+          StrandedClient.play(run, region, companions, call);
           // A host that a bug has confused may never be ready again, which would hide its answers.
           run.nemesis.blackout();
         });

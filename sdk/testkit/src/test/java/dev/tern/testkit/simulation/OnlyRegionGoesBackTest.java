@@ -21,7 +21,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The store of a cluster's only region goes back to a copy that lacks an update. */
 final class OnlyRegionGoesBackTest {
@@ -73,9 +72,10 @@ final class OnlyRegionGoesBackTest {
     assertStops();
   }
 
-  /** Rule 3 of the fault model (K7), and the next two cases too. */
+  /** No commit waits here, or in the next case, so the marks that follow it must do. */
   @Test
   void theLossOfOneUpdateIsNoticedIfItsHostLivedToTellAnother() {
+    only.store().putOnEveryNode();
     loseTheLastUpdateAndItsHostAfterMs(300);
 
     assertStops();
@@ -83,6 +83,7 @@ final class OnlyRegionGoesBackTest {
 
   @Test
   void aMarkWhoseFirstNoteWasLostIsSoonToldAgain() {
+    only.store().putOnEveryNode();
     world.runForMs(2000);
     SimStore.Copy late = only.store().copy();
     assertThat(ask(append(3))).isInstanceOf(Answer.Confirmed.class);
@@ -100,17 +101,6 @@ final class OnlyRegionGoesBackTest {
   }
 
   @Test
-  void butNotIfItsHostDiedAtOnce() {
-    loseTheLastUpdateAndItsHostAfterMs(0);
-    world.runForMs(10_000);
-
-    Answer read = ask(SingleProbeRef.Requests.look("purse"));
-    assertThat(read).isInstanceOf(Answer.Confirmed.class);
-    assertThat(Objects.requireNonNull(HistoryRecorder.sight(read)).log()).containsExactly(1L, 2L);
-  }
-
-  @Test
-  @ExpectedToFail("K7")
   void anUpdateThatWasConfirmedAsItsHostDiedIsMissedToo() {
     loseTheLastUpdateAndItsHostAfterMs(0);
 

@@ -56,6 +56,8 @@ final class PlantedBugTest {
   @CsvSource({
     "READ_WITHOUT_CHECK, STRANDED_READER, Linearizable, 1",
     "NO_FENCE, STRANDED_WRITER, OneOrder, 1",
+    "READ_WITHOUT_CHECK, WITNESSED_READER, Linearizable, 1",
+    "NO_FENCE, WITNESSED_WRITER, OneOrder, 1",
     "REPLY_BEFORE_COMMIT, DEATH_AFTER_ANSWER, LettersArriveOnceAndInOrder, 19"
   })
   void isCaughtInAnAmbush(PlantedBug bug, Ambush ambush, String invariant, long hint) {

@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One seed: actors are updated and moved about, and one region's store goes back to a copy. No
- * actor may then go on in two regions, or without an update that there was time to mark.
+ * actor may then go on in two regions, or without an update. Only if all the region's hosts restart may it lack those
+ * that there was no time to mark abroad.
  */
 public final class RollbackSimulation {
   private static final List<String> NAMES =
@@ -36,12 +37,12 @@ public final class RollbackSimulation {
   private final MovingActors actors;
   private final SimRegion victim;
 
-  private RollbackSimulation(World world) {
+  private RollbackSimulation(World world, int moreNodes) {
     this.world = world;
     cluster = new SimCluster(world, new Catalog(List.of(SingleProbeType.INSTANCE)), Wiring.DIRECT);
     int regions = world.chance(0.15) ? 1 : world.random().nextInt(2, NAMES.size() + 1);
     for (String name : NAMES.subList(0, regions)) {
-      int nodes = world.random().nextInt(regions == 1 ? 2 : 1, 4);
+      int nodes = world.random().nextInt(regions == 1 ? 2 : 1, 4) + moreNodes;
       int groups = world.random().nextInt(1, 3);
       SimRegion region = cluster.start(new RegionShape(name, nodes, 1, groups, 1 << 20));
       if (world.chance(0.4)) {
@@ -58,7 +59,7 @@ public final class RollbackSimulation {
     world.traceTo(trace);
     Throwable failure = null;
     try {
-      new RollbackSimulation(world).play();
+      new RollbackSimulation(world, seed % 8 == 7 ? 4 : 0).play();
     } catch (RuntimeException | AssertionError e) {
       failure = e;
     }
@@ -86,7 +87,6 @@ public final class RollbackSimulation {
     require(!stopped(), "a region stopped though its store had lost nothing");
 
     SimStore.Copy newest = victim.store().copy();
-    actors.excuseLast(victim.store().isDatabase() ? 0 : MARKED_WITHIN_MS);
     cluster.links().remove(unaware);
     goBackTo(old);
     world.runForMs(8000);
@@ -143,6 +143,8 @@ public final class RollbackSimulation {
       case 1 -> any(victim.nodes()).crash();
       default -> victim.nodes().forEach(SimNode::losePower);
     }
+    long running = victim.nodes().stream().filter(it -> it.process().alive()).count();
+    actors.excuseLast(victim.store().isDatabase() || running > 0 ? 0 : MARKED_WITHIN_MS);
     victim.store().putBack(old);
     world.runForMs(world.random().nextLong(3000));
     victim.nodes().forEach(SimNode::start);

@@ -48,6 +48,12 @@ public final class GroupClient {
     return finder.contacts().stream().map(ReplicaLiveness::address).toList();
   }
 
+  /** Whether the leader last named a member on the node that has this endpoint. */
+  boolean hasMemberOn(Address endpoint) {
+    return finder.members().stream()
+        .anyMatch(it -> it.port() == endpoint.port() && it.host().equals(endpoint.host()));
+  }
+
   /** See {@link LeaderFinder#mayBeOutgrown}. While an answer is read, the leader is who gave it. */
   public boolean mayBeOutgrown() {
     return finder.mayBeOutgrown();

@@ -38,6 +38,7 @@ final class LeaderFinder {
 
   private @Nullable ReplicaLiveness leader;
   private long term;
+  private List<Address> members = List.of();
   private boolean mayBeOutgrown;
   private boolean spansRegions;
   private int nextSeed;
@@ -65,6 +66,11 @@ final class LeaderFinder {
 
   @Nullable ReplicaLiveness leader() {
     return leader;
+  }
+
+  /** As the last leader named them. */
+  List<Address> members() {
+    return members;
   }
 
   /** Whether the leader's group may be on old disks, all in one region that is not this one. */
@@ -173,6 +179,7 @@ final class LeaderFinder {
     }
     leader = claimant;
     term = view.term();
+    members = view.members();
     contacts
         .values()
         .removeIf(

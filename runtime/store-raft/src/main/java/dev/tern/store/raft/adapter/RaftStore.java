@@ -2,6 +2,7 @@ package dev.tern.store.raft.adapter;
 
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
+import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Result;
 import dev.tern.core.store.Commit;
@@ -46,6 +47,11 @@ public final class RaftStore implements Store {
   @Override
   public boolean takesStagedValues() {
     return true;
+  }
+
+  @Override
+  public boolean hasReplicaOn(int group, Address host) {
+    return groups.get(group).hasMemberOn(host);
   }
 
   @Override

@@ -1,0 +1,215 @@
+package dev.tern.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Request;
+import dev.tern.core.ActorId;
+import dev.tern.core.caller.CallerSettings;
+import dev.tern.testkit.cluster.RegionShape;
+import dev.tern.testkit.cluster.SimClient;
+import dev.tern.testkit.cluster.SimCluster;
+import dev.tern.testkit.cluster.SimNode;
+import dev.tern.testkit.cluster.SimRegion;
+import dev.tern.testkit.cluster.Wiring;
+import dev.tern.testkit.probe.SingleProbeRef;
+import dev.tern.testkit.probe.SingleProbeType;
+import dev.tern.testkit.world.SimLinks;
+import dev.tern.testkit.world.SimProcess;
+import dev.tern.testkit.world.SimStore;
+import dev.tern.testkit.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Nothing is confirmed until most of its group's witnesses would notice its loss (K7). */
+final class WitnessedCommitTest {
+  /** Too short for any node to be dropped. */
+  private static final int BRIEF_MS = 300;
+
+  private static final class Region {
+    final World world = new World(1);
+    final SimCluster cluster = new SimCluster(world, Simulation.PROBES, Wiring.DIRECT);
+    final SimRegion only;
+    final SimClient client;
+    final String key;
+
+    Region(int nodes, int groups, String key) {
+      this.key = key;
+      only = cluster.start(new RegionShape("only", nodes, 2, groups, 1 << 20));
+      client = only.connect(CallerSettings.defaults());
+      assertThat(cluster.awaitReady(20_000)).isTrue();
+      world.runForMs(5000);
+      assertThat(answer(append(1))).isInstanceOf(Answer.Confirmed.class);
+      world.runForMs(2000);
+      cluster.links().loseBehindCuts();
+    }
+
+    Region(int nodes) {
+      this(nodes, 1, "purse");
+    }
+
+    List<Answer> append(long tag) {
+      return send(SingleProbeRef.Requests.append(key, tag, 0));
+    }
+
+    List<Answer> look() {
+      return send(SingleProbeRef.Requests.look(key));
+    }
+
+    List<Answer> send(Request request) {
+      List<Answer> answers = new ArrayList<>();
+      client.caller().call(request, answers::add);
+      return answers;
+    }
+
+    Answer answer(List<Answer> answers) {
+      assertThat(world.runUntil(() -> !answers.isEmpty(), 4000)).isTrue();
+      return answers.getFirst();
+    }
+
+    SimNode host() {
+      int shard = ActorId.of(SingleProbeType.INSTANCE.id(), key).shard();
+      String host = Objects.requireNonNull(client.routes().owner(shard)).host();
+      return only.nodes().stream().filter(it -> it.name().equals(host)).findAny().orElseThrow();
+    }
+
+    List<SimNode> others() {
+      SimNode host = host();
+      return only.nodes().stream().filter(it -> it != host).toList();
+    }
+
+    /** Loses what the actor's host sends to these. */
+    SimLinks.Cut mute(List<SimNode> deaf) {
+      SimProcess host = host().process();
+      List<SimProcess> processes = deaf.stream().map(SimNode::process).toList();
+      SimLinks.Cut cut = (from, to) -> from == host && processes.contains(to);
+      cluster.links().add(cut);
+      return cut;
+    }
+
+    void assertStopsOn(SimStore.Copy old) {
+      only.store().putBack(old);
+      for (int i = 0; i < 8; i++) {
+        assertThat(answer(look())).isNotInstanceOf(Answer.Confirmed.class);
+        world.runForMs(500);
+      }
+      assertThat(only.nodes())
+          .filteredOn(it -> it.process().alive())
+          .allMatch(SimNode::stoppedForItsStore);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, 1, a", "5, 1, a", "9, 4, a", "9, 4, b", "9, 4, c", "9, 4, d"})
+  void aLossIsNoticedThoughTheHostAndAnotherDiedAsItAnswered(int nodes, int groups, String key) {
+    Region it = new Region(nodes, groups, key);
+    SimStore.Copy old = it.only.store().copy();
+    assertThat(it.answer(it.append(2))).isInstanceOf(Answer.Confirmed.class);
+    it.others().getFirst().losePower();
+    it.host().losePower();
+
+    it.assertStopsOn(old);
+  }
+
+  @Test
+  void theOneWitnessThatKnowsIsWaitedForThoughMostHaveAnswered() {
+    Region it = new Region(5);
+    List<SimNode> others = it.others();
+    SimStore.Copy old = it.only.store().copy();
+    SimLinks.Cut cut = it.mute(others.subList(0, 2));
+    assertThat(it.answer(it.append(2))).isInstanceOf(Answer.Confirmed.class);
+    it.cluster.links().remove(cut);
+    for (SimNode node : List.of(it.host(), others.get(2))) {
+      node.losePower();
+      node.forgetMarks();
+      node.start();
+    }
+    others.get(3).process().pause(500);
+
+    it.assertStopsOn(old);
+  }
+
+  @Test
+  void aCommitDoesNotWaitForAMinority() {
+    Region it = new Region(5);
+    it.mute(it.others().subList(0, 2));
+    List<Answer> answers = it.append(2);
+    it.world.runForMs(BRIEF_MS);
+
+    assertThat(answers).singleElement().isInstanceOf(Answer.Confirmed.class);
+  }
+
+  @Test
+  void aCommitWaitsForAMajorityAndTellsItAgain() {
+    Region it = new Region(5);
+    SimLinks.Cut cut = it.mute(it.others().subList(0, 3));
+    List<Answer> answers = it.append(2);
+    it.world.runForMs(BRIEF_MS);
+    assertThat(answers).isEmpty();
+
+    it.cluster.links().remove(cut);
+    it.world.runForMs(BRIEF_MS);
+    assertThat(answers).singleElement().isInstanceOf(Answer.Confirmed.class);
+  }
+
+  @Test
+  void aCommitWaitsForNoWitnessThatHasBeenDropped() {
+    Region it = new Region(5);
+    it.others().subList(1, 4).forEach(SimNode::losePower);
+    List<Answer> answers = it.append(2);
+    it.world.runForMs(10_000);
+
+    assertThat(it.answer(it.append(3))).isInstanceOf(Answer.Confirmed.class);
+    assertThat(answers).hasSize(1);
+  }
+
+  @Test
+  void aCommitWaitsForNobodyIfTheWitnessesAreItsReplicas() {
+    Region it = new Region(3);
+    it.only.store().putOnEveryNode();
+    it.mute(it.others());
+    List<Answer> answers = it.append(2);
+    it.world.runForMs(BRIEF_MS);
+
+    assertThat(answers).singleElement().isInstanceOf(Answer.Confirmed.class);
+  }
+
+  @Test
+  void aReadWaitsUntilWhatTheLastOwnerStoredIsWitnessed() {
+    Region it = new Region(5);
+    SimNode first = it.host();
+    it.mute(it.others());
+    List<Answer> lost = it.append(2);
+    it.world.runForMs(50);
+    first.crash();
+    it.world.runUntil(() -> it.host() != first, 4000);
+    SimLinks.Cut cut = it.mute(it.others());
+    List<Answer> answers = it.look();
+    it.world.runForMs(BRIEF_MS);
+    assertThat(answers).isEmpty();
+    assertThat(lost).isEmpty();
+
+    it.cluster.links().remove(cut);
+    assertThat(Objects.requireNonNull(HistoryRecorder.sight(it.answer(answers))).log())
+        .containsExactly(1L, 2L);
+  }
+
+  /** A witness that was told as the commit left would take this for a loss. */
+  @Test
+  void aCommitThatNeverReachedTheStoreStopsNothing() {
+    Region it = new Region(5);
+    SimProcess host = it.host().process();
+    it.cluster.links().add((from, to) -> from == host && to.role() == SimProcess.Role.STORE);
+    var _ = it.append(2);
+    it.world.runForMs(50);
+    it.host().losePower();
+    it.only.store().coldStart();
+    it.world.runForMs(10_000);
+
+    assertThat(it.answer(it.append(3))).isInstanceOf(Answer.Confirmed.class);
+  }
+}
