@@ -26,8 +26,8 @@ public record LocalWitness(Address address, long run) {
   }
 
   /**
-   * Those of a later store group than the first. Each commit is told to them, so each group has
-   * its own, which change little as nodes come and go.
+   * Those of a later store group than the first. Each commit is told to them, so each group has its
+   * own, which change little as nodes come and go.
    */
   static List<LocalWitness> among(Assignment assignment, int group) {
     return among(assignment, Comparator.comparingLong(it -> rank(it.node(), group)));

@@ -88,8 +88,13 @@ public record ShardEnvelope(int from, int to, int shard, CommitStamp postmark, S
         }
       }
       case Marks it -> out.writeByte(60).writeList(it.notes(), CommitMarkMessage::write);
-      case ShardMessage.HoldMarks it -> out.writeByte(61).writeVarLong(it.round()).writeVarLong(it.witness()).writeBytes(it.marks());
-      case ShardMessage.MarksHeld it -> out.writeByte(62).writeVarLong(it.round()).writeVarLong(it.witness());
+      case ShardMessage.HoldMarks it ->
+          out.writeByte(61)
+              .writeVarLong(it.round())
+              .writeVarLong(it.witness())
+              .writeBytes(it.marks());
+      case ShardMessage.MarksHeld it ->
+          out.writeByte(62).writeVarLong(it.round()).writeVarLong(it.witness());
       case Release it -> {
         it.id().write(begin(47, it, out));
         out.writeBoolean(it.atCopy()).writeVarLong(it.hopsLeft());

@@ -312,7 +312,8 @@ public final class CommitPipeline {
       case Result.Ok<int[]> ok -> {
         flight.stale = ok.value();
         resendMs = FIRST_RESEND_MS;
-        flight.witnesses = WitnessWait.begin(host, group, flight.shards, flight.written, ok.value());
+        flight.witnesses =
+            WitnessWait.begin(host, group, flight.shards, flight.written, ok.value());
         advance();
       }
       case Result.Failed<int[]> refusal when refusal.forGood() -> abandon(flight, refusal.reason());

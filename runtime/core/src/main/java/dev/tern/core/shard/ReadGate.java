@@ -171,7 +171,8 @@ final class ReadGate {
 
   private void checked(OutputGate held, List<Shard> checked, Result<int[]> result) {
     if (result instanceof Result.Ok<int[]>(int[] stale)) {
-      WitnessWait witnesses = WitnessWait.begin(host, group, checked, new long[checked.size()], stale);
+      WitnessWait witnesses =
+          WitnessWait.begin(host, group, checked, new long[checked.size()], stale);
       unwitnessed = new Unwitnessed(witnesses, () -> answered(held, checked.size(), result));
       witnessed();
     } else {

@@ -5,8 +5,8 @@ import java.util.ArrayDeque;
 import java.util.List;
 
 /**
- * The wait for the witnesses' disks, if the store may lose commits in a failover: this one, or those
- * of a successor.
+ * The wait for the witnesses' disks, if the store may lose commits in a failover: this one, or
+ * those of a successor.
  */
 final class SavedMarksWait implements WitnessWait {
   private record Batch(Shard shard, CommitMark mark, long round) {}

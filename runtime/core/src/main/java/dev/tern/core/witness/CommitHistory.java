@@ -58,7 +58,9 @@ final class CommitHistory {
     return earlier.isEmpty() ? 0 : earlier.getLast().epoch();
   }
 
-  /** A witness may be told of this run's batch before it is confirmed, but not before it is stored. */
+  /**
+   * A witness may be told of this run's batch before it is confirmed, but not before it is stored.
+   */
   boolean holds(CommitMark mark) {
     return mark.equals(CommitMark.NONE)
         || unconfirmed.contains(mark)

@@ -331,9 +331,12 @@ public final class CommitMarkGossip implements MarkExchange {
 
   private void clusterChanged() {
     int[] now = others();
-    List<List<LocalWitness>> near = IntStream.range(0, store.groups()).mapToObj(cluster.storeTrust()::otherWitnesses).toList();
+    List<List<LocalWitness>> near =
+        IntStream.range(0, store.groups()).mapToObj(cluster.storeTrust()::otherWitnesses).toList();
     Map<LocalWitness, String> all =
-        store.mayFailOverToALateCopy() ? cluster.storeTrust().databaseWitnesses().nodes() : Map.of();
+        store.mayFailOverToALateCopy()
+            ? cluster.storeTrust().databaseWitnesses().nodes()
+            : Map.of();
     if (!all.equals(nodes)
         || !Arrays.equals(now, attendedOthers)
         || !near.equals(neighbours)

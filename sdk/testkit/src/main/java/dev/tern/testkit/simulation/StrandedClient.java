@@ -30,14 +30,16 @@ final class StrandedClient {
   private StrandedClient() {}
 
   /** The first nodes are the region's witnesses, and so many of them are cut off with the host. */
-  static void play(Simulation run, SimRegion region, int companions, BiConsumer<Simulation, SimClient> call) {
+  static void play(
+      Simulation run, SimRegion region, int companions, BiConsumer<Simulation, SimClient> call) {
     World world = run.cluster.world();
     SimClient stranded = run.recorder.connect(region);
     SimClient free = run.recorder.connect(region);
     world.runForMs(3000);
     append(run, free);
     world.runForMs(1000);
-    run.nemesis.strand(withCompanions(host(stranded), companions), stranded.process(), true, STRANDED_MS);
+    run.nemesis.strand(
+        withCompanions(host(stranded), companions), stranded.process(), true, STRANDED_MS);
     for (long ms = 0; ms < STRANDED_MS; ms += CALL_GAP_MS) {
       call.accept(run, stranded);
       append(run, free);
@@ -48,7 +50,8 @@ final class StrandedClient {
   private static List<SimNode> withCompanions(SimNode host, int count) {
     List<SimNode> all = host.region().nodes();
     String coordinator = host.status().coordinator() instanceof Address it ? it.host() : "";
-    Stream<SimNode> others = all.stream().filter(it -> it != host && !it.name().equals(coordinator));
+    Stream<SimNode> others =
+        all.stream().filter(it -> it != host && !it.name().equals(coordinator));
     return Stream.concat(Stream.of(host), others.limit(count)).toList();
   }
 

@@ -1,5 +1,6 @@
 package dev.tern.testkit.simulation;
 
+import dev.tern.core.port.Address;
 import dev.tern.core.port.Result;
 import dev.tern.core.store.Commit;
 import dev.tern.core.store.Store;
@@ -17,6 +18,11 @@ class ForwardingStore implements Store {
   @Override
   public int groups() {
     return store.groups();
+  }
+
+  @Override
+  public boolean hasReplicaOn(int group, Address host) {
+    return store.hasReplicaOn(group, host);
   }
 
   @Override

@@ -128,7 +128,7 @@ final class WitnessedCommitTest {
       node.forgetMarks();
       node.start();
     }
-    others.get(3).process().pause(500);
+    others.get(3).process().pause(BRIEF_MS);
 
     it.assertStopsOn(old);
   }

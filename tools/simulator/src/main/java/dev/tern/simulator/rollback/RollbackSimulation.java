@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One seed: actors are updated and moved about, and one region's store goes back to a copy. No
- * actor may then go on in two regions, or without an update. Only if all the region's hosts restart may it lack those
- * that there was no time to mark abroad.
+ * actor may then go on in two regions, or without an update. Only if all the region's hosts restart
+ * may it lack those that there was no time to mark abroad.
  */
 public final class RollbackSimulation {
   private static final List<String> NAMES =
