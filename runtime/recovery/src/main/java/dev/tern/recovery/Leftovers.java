@@ -16,6 +16,15 @@ import java.util.stream.IntStream;
  * @param logs for each store group, those of the replicas that are left
  */
 public record Leftovers(IntFunction<List<? extends LogSpans>> logs) {
+  /**
+   * The regions that a promotion of this one would move, and whose disks may so be left: itself,
+   * unless that is done, and any that was promoted onto its machines.
+   */
+  public static CompletableFuture<List<Topology.Region>> regionsOf(
+      RecoveryClient envoy, String name) {
+    return Promotion.toMove(envoy, name);
+  }
+
   /** Call it before the promotion. It completes with how many entries the standby took. */
   public CompletableFuture<Long> ship(RecoveryClient envoy, String name, StandbySites sites) {
     return LostRegions.latest(envoy)

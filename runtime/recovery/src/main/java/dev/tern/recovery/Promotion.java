@@ -78,8 +78,7 @@ public final class Promotion {
       @Nullable RegionFence fence,
       StandbySites sites,
       Consent consent) {
-    return latest(envoy)
-        .thenCompose(before -> toMove(envoy, before, LostRegions.member(before, name)))
+    return toMove(envoy, name)
         .thenCompose(
             moving -> {
               List<Promotion> all =
@@ -130,6 +129,10 @@ public final class Promotion {
 
   private static Topology.Region holderOf(Topology topology, Topology.Region region) {
     return requireNonNull(topology.region(region.standby().region()));
+  }
+
+  static CompletableFuture<List<Topology.Region>> toMove(RecoveryClient envoy, String name) {
+    return latest(envoy).thenCompose(now -> toMove(envoy, now, LostRegions.member(now, name)));
   }
 
   private static CompletableFuture<List<Topology.Region>> toMove(

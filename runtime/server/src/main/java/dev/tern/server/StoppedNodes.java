@@ -1,5 +1,7 @@
 package dev.tern.server;
 
+import dev.tern.core.directory.Standby;
+import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Address;
 import dev.tern.core.store.StoppedStore;
 import dev.tern.server.config.BadConfig;
@@ -25,6 +27,12 @@ public final class StoppedNodes implements AutoCloseable {
   private final List<StoppedReplicas.Node> nodes = new ArrayList<>();
   private @Nullable StoreIdentity store;
   private @Nullable NodeConfig config;
+
+  /** The guest store on which a promoted region runs, or null for one that is at home. */
+  public static @Nullable String guestOf(Topology.Region region) {
+    Standby plan = region.standby();
+    return plan.site() == 0 ? null : GuestId.promoted(region.id(), plan).name();
+  }
 
   /**
    * Throws {@link BadConfig} if the node runs, or is of another store than those before it.
@@ -80,12 +88,11 @@ public final class StoppedNodes implements AutoCloseable {
     return new StoppedDatabase(new PostgresDatabase(url, schema, store.database(), false));
   }
 
-  /** The same, for only the logs of a region's own store, which a promotion may yet ship. */
-  public StoppedLogs openLogs(String region, Path room) throws IOException {
-    if (store == null || config == null || !store.fixed().region().equals(region)) {
-      throw new BadConfig("none of these nodes has a disk of " + region + "; name another");
-    }
-    return new StoppedLogs(store, settingsOf(config), nodes, scratchIn(room));
+  /** The same, for only the logs, which a promotion may yet ship. Null if none is the region's. */
+  public @Nullable StoppedLogs openLogs(String region, Path room) throws IOException {
+    return store == null || config == null || !store.fixed().region().equals(region)
+        ? null
+        : new StoppedLogs(store, settingsOf(config), nodes, scratchIn(room));
   }
 
   private static StoreSettings settingsOf(NodeConfig node) {

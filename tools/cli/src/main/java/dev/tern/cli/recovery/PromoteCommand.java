@@ -8,6 +8,7 @@ import dev.tern.recovery.Leftovers;
 import dev.tern.recovery.Promotion;
 import dev.tern.recovery.RecoveryFailed;
 import dev.tern.server.StoppedNodes;
+import dev.tern.server.config.BadConfig;
 import dev.tern.server.config.ConfigFile;
 import dev.tern.store.raft.node.StoppedLogs;
 import java.io.IOException;
@@ -59,27 +60,54 @@ public final class PromoteCommand implements Runnable {
       names = "--stopped",
       paramLabel = "FILE",
       description =
-          "The configuration of a stopped node of the region whose disk is left. The standby first takes what that holds beyond it. May be repeated.")
+          "The configuration of a stopped node whose disk is left: of the region, or of the one onto whose machines it was promoted. The standby of each region on that disk first takes what it lacks. May be repeated.")
   List<Path> stopped = new ArrayList<>();
 
   @Spec CommandSpec command;
 
   private void shipLeftovers() {
-    PrintWriter out = command.commandLine().getOut();
+    List<Topology.Region> moving =
+        entrance.runFencing(region, (_, envoy, _) -> Leftovers.regionsOf(envoy, region));
+    List<String> missing = new ArrayList<>();
+    for (Topology.Region each : moving) {
+      if (!shipLeftovers(each)) {
+        missing.add(each.name());
+      }
+    }
+    if (!missing.isEmpty() && missing.size() == moving.size()) {
+      throw new BadConfig(
+          "none of these nodes has a disk of %s; name another"
+              .formatted(String.join(" or ", missing)));
+    }
+    missing.forEach(it -> out().printf("None of those disks holds %s.%n", it));
+  }
+
+  /** Returns whether any of the disks holds the region. */
+  private boolean shipLeftovers(Topology.Region of) {
     try (StoppedNodes nodes = new StoppedNodes()) {
-      stopped.forEach(file -> nodes.add(ConfigFile.read(file), null, out::println));
+      stopped.forEach(
+          file -> nodes.add(ConfigFile.read(file), StoppedNodes.guestOf(of), out()::println));
       try (StoppedLogs logs =
-          nodes.openLogs(region, Path.of(System.getProperty("java.io.tmpdir")))) {
+          nodes.openLogs(of.name(), Path.of(System.getProperty("java.io.tmpdir")))) {
+        if (logs == null) {
+          return false;
+        }
         long entries =
             entrance.runFencing(
                 region,
                 (loop, envoy, _) ->
-                    new Leftovers(logs::of).ship(envoy, region, new GuestSites(loop, null)));
-        out.printf("The standby took %d entries from those disks.%n", entries);
+                    new Leftovers(logs::of).ship(envoy, of.name(), new GuestSites(loop, null)));
+        out().printf("The standby of %s took %d entries from those disks.%n", of.name(), entries);
+        return true;
       }
     } catch (IOException | UncheckedIOException e) {
-      throw new RecoveryFailed("Cannot read what is left of the region: " + e.getMessage(), e);
+      throw new RecoveryFailed(
+          "Cannot read what is left of %s: %s".formatted(of.name(), e.getMessage()), e);
     }
+  }
+
+  private PrintWriter out() {
+    return command.commandLine().getOut();
   }
 
   private Promotion.Consent consent() {
@@ -113,9 +141,7 @@ public final class PromoteCommand implements Runnable {
       local.noteMoved(region, site);
       local.awaitReady(region);
     }
-    command
-        .commandLine()
-        .getOut()
+    out()
         .printf(
             "%s is served from the machines of %s. Its old nodes will never serve again. 'tern status' shows when it has a new standby.%n",
             region, site);

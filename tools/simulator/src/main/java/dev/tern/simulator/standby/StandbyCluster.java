@@ -139,18 +139,32 @@ final class StandbyCluster {
             Promotion.run(envoy, region, fence, new Sites(process), Promotion.Consent.NONE));
   }
 
-  /** Gives a site's standby what is left of these of its groups. */
-  Command shipLeftovers(SimRegion beside, SimRegion site, IntPredicate isLeft) {
-    Leftovers left =
-        new Leftovers(
-            group ->
-                isLeft.test(group)
-                    ? List.of(site.store().logs().get(group).asStopped())
-                    : List.of());
+  /** Gives the standby of each of these sites, on one region's machines, what is left of groups. */
+  Command shipLeftovers(SimRegion beside, List<SimRegion> doomed, IntPredicate isLeft) {
     return start(
         beside,
-        (envoy, process) ->
-            left.ship(envoy, site.name(), new Sites(process)).thenApply(_ -> topology()));
+        (envoy, process) -> {
+          Function<Topology.Region, CompletableFuture<Long>> ship =
+              region ->
+                  leftOf(region, doomed, isLeft).ship(envoy, region.name(), new Sites(process));
+          return Leftovers.regionsOf(envoy, doomed.getFirst().name())
+              .thenCompose(
+                  moving ->
+                      CompletableFuture.allOf(
+                          moving.stream().map(ship).toArray(CompletableFuture<?>[]::new)))
+              .thenApply(_ -> topology());
+        });
+  }
+
+  private static Leftovers leftOf(
+      Topology.Region region, List<SimRegion> doomed, IntPredicate isLeft) {
+    return new Leftovers(
+        group ->
+            doomed.stream()
+                .filter(it -> it.name().equals(region.name()) && isLeft.test(group))
+                .filter(it -> it.store().siteTerm() == region.standby().siteTerm())
+                .map(it -> it.store().logs().get(group).asStopped())
+                .toList());
   }
 
   Command lose(SimRegion beside, String region, RegionFence fence) {

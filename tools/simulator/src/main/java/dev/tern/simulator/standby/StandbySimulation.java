@@ -202,7 +202,7 @@ public final class StandbySimulation {
       cluster.links().remove(cut);
     }
     if (destroyed && world.chance(0.3)) {
-      offerLeftovers(victim);
+      offerLeftovers(victim, doomed);
     }
     doomed.forEach(this::noteWhenPromoted);
     promote(victim);
@@ -218,12 +218,12 @@ public final class StandbySimulation {
   }
 
   /** Some groups' disks are left. Their entries race the promotion, which must find a whole cut. */
-  private void offerLeftovers(SimRegion victim) {
+  private void offerLeftovers(SimRegion victim, List<SimRegion> doomed) {
     int left = world.random().nextInt(1, 1 << victim.store().logs().size());
     SimRegion other = sites.any(machines().stream().filter(it -> it != victim).toList());
     world.after(
         world.random().nextLong(6000 * World.MS),
-        () -> sites.shipLeftovers(other, victim, group -> (left >> group & 1) != 0));
+        () -> sites.shipLeftovers(other, doomed, group -> (left >> group & 1) != 0));
     world.count("standby: disks were left of a destroyed region");
   }
 

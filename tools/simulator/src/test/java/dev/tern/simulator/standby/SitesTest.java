@@ -278,8 +278,29 @@ class SitesTest {
     home.destroyServers();
     links.remove(cut);
 
-    sites.finish(sites.shipLeftovers(other, home, _ -> true));
+    sites.finish(sites.shipLeftovers(other, List.of(home), _ -> true));
     promote(other, "home");
+    sites.awaitServing();
+
+    assertThat(tags(other)).containsExactly(1, 2);
+  }
+
+  @Test
+  void theDisksOfItsHolderKeepWhatAPromotedRegionHadNotShipped() {
+    found(5);
+    SimRegion guest = destroyAndPromoteHome();
+    SimRegion holder = guest.machines();
+    SimRegion other = apartFrom(holder);
+    List<SimRegion> doomed = List.of(holder, guest);
+    List<String> away = List.of(holder.name(), "home");
+    SimLinks.Cut cut = (from, to) -> away.contains(from.region()) != away.contains(to.region());
+    links.add(cut);
+    assertThat(ask(guest, note())).isInstanceOf(Answer.Confirmed.class);
+    doomed.forEach(SimRegion::destroyServers);
+    links.remove(cut);
+
+    sites.finish(sites.shipLeftovers(other, doomed, _ -> true));
+    promote(other, holder.name());
     sites.awaitServing();
 
     assertThat(tags(other)).containsExactly(1, 2);
