@@ -27,8 +27,18 @@ A promoted region serves only under the topology that promoted it, and a restore
 
 Only an owner leaps. A version keeps its last six digits, which is how the outside checker still tells how many entries of a view are confirmed.
 
-A watch ends if its actor has gone back. The first leap hid that, since one update passed every old mark, and its test was at first changed to suit. Now a watch compares the last digits across a leap.
-So, as before, it is not told if the actor has since had more updates than it lost. To tell exactly, each copy would need the version that the actor leapt from.
+## Watches
+
+A watch ends if it has seen a version that was taken back. The first leap hid that, since one update passed every old mark, and its test was at first changed to suit.
+
+| option | |
+| --- | --- |
+| Compare the last six digits across a leap | Built first. A watch was not told if the actor had since had more updates than it lost. It also ended watches that were only ahead of a copy, once any region had been promoted. |
+| Every push and every copy carries the versions that the actor leapt from | A watch at a cut-off copy need not wait. But it touches every path of a copy, for something that happens once in years. |
+| **The owner keeps them, and a doubtful watch asks** | `VersionGaps`, in the actor's header. A caller already asked the owner about a watch that was ahead, so that one check now decides every case, and no host ends a watch for this. |
+
+A mark is doubtful if the next value's version is lower, is 2²⁷ or more higher, or is a leapt one after another rewind. A gap is noted whenever one save raises the version by over 2²⁴, so whatever makes an actor leap is covered.
+Eight are kept. Beyond that the oldest two are merged, which may end a watch from eight rewinds ago without need.
 
 ## Events
 
@@ -45,4 +55,4 @@ The followers' stamps were to go, and stay: they also notice a log that the game
 
 ## Cost
 
-A comparison as an actor wakes or is saved. After a first rewind a version takes eight bytes, and a log stores two numbers for each leap.
+A comparison as an actor wakes or is saved. After a first rewind a version takes eight bytes, and an actor and a log each store two numbers for each leap.

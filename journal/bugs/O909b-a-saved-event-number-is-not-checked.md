@@ -1,6 +1,6 @@
 # O909b. An event's number that a program had saved was not checked after a restore
 
-**Partly fixed.** [A fix is left to try](../replaced-tests.md#is-a-fix-left-to-try).
+**Fixed.**
 
 **Found by** A reading of the fix of O909.
 
@@ -11,6 +11,6 @@ After a promotion a version named two states in the same way, so that an `ifVers
 
 **Tried** To end a follower that has no stamp to check ends every program that resumes from a saved number. To end one whose number is beyond the log misses the case above.
 
-**Fix** [No number is used twice](../number-floors.md).
+**Fix** [No number is used twice](../number-floors.md). The leap then hid a loss from watches, so an actor keeps [the versions that it leapt over](../number-floors.md#watches).
 
-**Test** `SavedEventNumberTest`, `PromotedVersionsTest`, and line R117 of the promises.
+**Test** `SavedEventNumberTest`, `PromotedVersionsTest`, `SafeguardsTest`, and line R117 of the promises.

@@ -30,6 +30,8 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each of these goes wrong, by a fork or by going back in time, if one safeguard is taken out. */
 final class SafeguardsTest {
@@ -151,8 +153,9 @@ final class SafeguardsTest {
     assertThat(drill.confirm("east", append(runner, 5))).containsExactly(1L, 2L, 3L, 4L, 5L);
   }
 
-  @Test
-  void aRestoreEndsTheWatchesThatHaveSeenMoreAndNewOnesSeeWhatIsLeft() {
+  @ParameterizedTest
+  @ValueSource(longs = {1, 5})
+  void aRestoreEndsTheWatchesThatHaveSeenMoreAndNewOnesSeeWhatIsLeft(long updatesSince) {
     List<Request> looks =
         List.of(
             SingleProbeRef.Requests.look("ana"),
@@ -170,12 +173,13 @@ final class SafeguardsTest {
     drill.region("west").destroy();
     drill.declareLost("west");
     drill.restore("south", backup);
-    appendToBoth("south", 4);
+    LongStream.range(4, 4 + updatesSince).forEach(tag -> appendToBoth("south", tag));
     drill.world.runForMs(10_000);
 
     old.forEach(heard -> assertThat(versions(heard)).isSorted().endsWith(3L));
     old.forEach(heard -> assertThat(heard.getLast()).isInstanceOf(Answer.Invalid.class));
-    looks.forEach(look -> assertThat(watch(look)).map(Versions::updatesIn).containsExactly(2L));
+    looks.forEach(
+        look -> assertThat(watch(look)).map(Versions::updatesIn).containsExactly(1 + updatesSince));
 
     List<Answer> resumed = new ArrayList<>();
     drill

@@ -179,6 +179,11 @@ public final class AuthorizedConnection implements CallerPeer {
     return switch (ask) {
       // Once its id is hashed with the subject, no host could tell that it had none.
       case Call it when lacksId(it) -> Call.TAKEN_FOR_A_QUERY;
+      case Call it when asksForGaps(it) -> {
+        Input asked = new Input(it.arguments());
+        yield objectionToWatch(
+            new WatchKey(it.actor(), asked.readInt(), it.view(), asked.readBytes()));
+      }
       case Call it -> objection(it.actor(), it.method(), it.arguments(), it.moveHere());
       case Await it -> objectionToWatch(it.question());
       case Inquiry it ->
@@ -201,6 +206,11 @@ public final class AuthorizedConnection implements CallerPeer {
         ? OwnPresence.objection(
             new InterceptedCall(pass.identity(), query, it.actor().key(), it.arguments()))
         : objection;
+  }
+
+  private boolean asksForGaps(Call call) {
+    return call.method() == StateQuery.GAPS
+        && StateQuery.of(policy.catalog().type(call.actor().type()), call.method()) != null;
   }
 
   private boolean mayBeRenamed(Call call) {

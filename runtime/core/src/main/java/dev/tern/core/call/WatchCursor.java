@@ -4,7 +4,6 @@ import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
-import dev.tern.core.VersionLeaps;
 import java.util.Base64;
 
 /**
@@ -23,30 +22,48 @@ public record WatchCursor(
   /** Comes before every value. */
   public static final WatchCursor START = new WatchCursor(0, 0, 0, 0, 0, 0);
 
-  /** How a watch ends whose mark is {@linkplain #undoes undone}. */
+  /** How a watch ends that has seen a version which was taken back. */
   public static final Answer UNDONE =
       new Answer.Invalid(
           Answer.Flaw.NOT_FOUND,
           "the actor is older than it was, after a restore or a promotion; start a new watch");
 
+  /** Half the least step of a cluster's floor. */
+  private static final long LEAST_LEAP = 1L << 27;
+
   /** Whether a value with this mark is news to a watcher that has seen the other. */
   public boolean follows(WatchCursor seen) {
-    boolean later =
-        region != seen.region || (epoch != seen.epoch ? epoch > seen.epoch : serial > seen.serial);
-    return later && version >= seen.version && digest != seen.digest;
-  }
-
-  /** Whether the actor has gone back since the other mark, so that waiting would not help. */
-  public boolean undoes(WatchCursor seen) {
-    return restores > seen.restores && VersionLeaps.wentBack(seen.version, version);
+    return isLaterThan(seen) && version >= seen.version && digest != seen.digest;
   }
 
   /**
-   * Whether a later owner of the shard has less than the other mark. A copy may only have to catch
-   * up, but data may also have been lost, so the watcher's caller is told.
+   * Whether this is a later value with a lower version than the other. A copy may only have to
+   * catch up, but data may also have been lost.
    */
   public boolean fallsShortOf(WatchCursor seen) {
-    return version < seen.version && region == seen.region && epoch > seen.epoch;
+    return version < seen.version && isLaterThan(seen);
+  }
+
+  /** Whether the actor may have leapt since the other mark, and so have left that behind. */
+  public boolean mayHaveLeaptFrom(WatchCursor seen) {
+    return seen.version > 0
+        && (version - seen.version >= LEAST_LEAP
+            || (restores > seen.restores && version > Math.max(seen.version, LEAST_LEAP)));
+  }
+
+  /** Whether a caller that has the other mark must hear of this one, if only to check its own. */
+  public boolean concerns(WatchCursor seen) {
+    return follows(seen) || fallsShortOf(seen) || mayHaveLeaptFrom(seen);
+  }
+
+  private boolean isLaterThan(WatchCursor seen) {
+    return region != seen.region
+        || (epoch != seen.epoch ? epoch > seen.epoch : serial > seen.serial);
+  }
+
+  /** The same place, as if the actor had had this version there. */
+  public WatchCursor atVersion(long other) {
+    return new WatchCursor(other, region, epoch, serial, restores, digest);
   }
 
   /** The same place, after which even an equal value is news. */

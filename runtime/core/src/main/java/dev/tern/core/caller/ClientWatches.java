@@ -1,9 +1,8 @@
 package dev.tern.core.caller;
 
-import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Request;
-import dev.tern.core.VersionLeaps;
 import dev.tern.core.call.AnswerCodec;
 import dev.tern.core.call.Audience;
 import dev.tern.core.call.CallMessage.Await;
@@ -11,8 +10,10 @@ import dev.tern.core.call.CallMessage.Change;
 import dev.tern.core.call.WatchCursor;
 import dev.tern.core.call.WatchKey;
 import dev.tern.core.cluster.Routes;
+import dev.tern.core.data.StateQuery;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
+import dev.tern.core.state.VersionGaps;
 import dev.tern.core.watch.LargeValues;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -115,8 +116,8 @@ final class ClientWatches {
     /** The {@linkplain Shared#ageMs age} of the shared watch when it joined. */
     final long joinedMs;
 
-    /** A mark of its own that was ahead of the host, and that the actor proved to have reached. */
-    WatchCursor checked = WatchCursor.START;
+    /** How far the actor's history is known to go on from {@link #seen}, if that was checked. */
+    @Nullable WatchCursor checkedTo;
 
     /** If not, it counts as alive for as long as it listens. */
     boolean showsLife;
@@ -139,10 +140,19 @@ final class ClientWatches {
       shared.noteLife(this, atMs);
     }
 
+    /** Whether what it has seen may have been taken back, if the host has come to this mark. */
+    boolean isDoubtfulAt(WatchCursor mark) {
+      boolean ahead = mark.version() < seen.version();
+      return checkedTo == null
+          ? ahead || mark.mayHaveLeaptFrom(seen)
+          : (ahead && mark.restores() > checkedTo.restores()) || mark.mayHaveLeaptFrom(checkedTo);
+    }
+
     /** Returns whether the listener now shows this value. */
     boolean offer(Change change) {
       if (change.mark().follows(seen)) {
         seen = change.mark();
+        checkedTo = null;
         tell.accept(change);
       }
       return seen.digest() == change.mark().digest();
@@ -171,7 +181,9 @@ final class ClientWatches {
 
     private final long beganAtMs = loop.millis();
 
-    private boolean someAhead;
+    /** The host's latest mark, if it casts doubt on some listener's. */
+    private @Nullable WatchCursor doubting;
+
     private boolean checking;
 
     Shared(WatchKey question, Request query) {
@@ -226,7 +238,7 @@ final class ClientWatches {
     void receive(Change change) {
       switch (change.answer()) {
         case Answer.Confirmed _, Answer.Tentative _ -> {
-          if (change.mark().follows(seen) || change.mark().fallsShortOf(seen)) {
+          if (change.mark().concerns(seen)) {
             spread(change);
           }
           await();
@@ -248,10 +260,10 @@ final class ClientWatches {
     private void endUnlessAhead(Change rejection) {
       awaitAfterMs(SLOW_RETRY_MS);
       for (Listener listener : List.copyOf(audience)) {
-        if (rejection.mark().undoes(listener.seen)) {
-          end(listener, WatchCursor.UNDONE);
-        } else if (rejection.mark().version() >= listener.seen.version()) {
+        if (rejection.mark().version() >= listener.seen.version()) {
           end(listener, rejection.answer());
+        } else {
+          doubting = rejection.mark();
         }
       }
     }
@@ -266,7 +278,7 @@ final class ClientWatches {
       valueBytes += growthBytes;
       large.note(this, bytes);
       latest = change;
-
+      doubting = null;
       seen = change.mark();
       for (Listener listener : List.copyOf(audience)) {
         if (audience.contains(listener) && !offer(listener, change)) {
@@ -284,12 +296,11 @@ final class ClientWatches {
       if (listener.joinedMs - change.askedMs() > Await.RENEW_MS) {
         return false;
       }
-      someAhead |= listener.seen.version() > change.mark().version();
-      if (!change.mark().undoes(listener.seen)) {
-        return listener.offer(change);
+      if (listener.isDoubtfulAt(change.mark())) {
+        doubting = change.mark();
+        return false;
       }
-      end(listener, WatchCursor.UNDONE);
-      return true;
+      return listener.offer(change);
     }
 
     /**
@@ -311,44 +322,55 @@ final class ClientWatches {
         awaitedAtMs = loop.millis();
         host = courier.send(shard(), new Await(id, question, seen, describeAudience(), ageMs()));
         awaitAfter(host == null ? RETRY_MS * 1_000_000 : Await.untilRenewalNanos(loop.nanos()));
-        checkThoseAhead();
+        checkDoubtful();
       }
       return wanted;
     }
 
     /**
-     * A listener that has seen a later version than the host's waits for it. That is in vain if a
-     * linearizable query, begun since, does not find it either.
+     * A listener that has seen a later version than the host's, or one from before a leap, is given
+     * nothing until a linearizable query, begun since, has found that in the actor's history.
      */
-    private void checkThoseAhead() {
-      if (checking || !someAhead) {
+    private void checkDoubtful() {
+      if (checking || !(doubting instanceof WatchCursor mark)) {
         return;
       }
-      Map<Listener, WatchCursor> ahead = new LinkedHashMap<>();
+      Map<Listener, Long> versions = new LinkedHashMap<>();
       for (Listener listener : audience) {
-        if (listener.seen.version() > seen.version() && !listener.seen.equals(listener.checked)) {
-          ahead.put(listener, listener.seen);
+        if (listener.isDoubtfulAt(mark)) {
+          versions.put(listener, listener.seen.version());
         }
       }
-      someAhead = !ahead.isEmpty();
-      checking = someAhead;
+      checking = !versions.isEmpty();
       if (checking) {
-        queries.accept(query.withView(View.LATEST), answer -> checked(ahead, answer));
+        queries.accept(StateQuery.gapsFor(query), answer -> checked(versions, mark, answer));
+      } else {
+        doubting = null;
       }
     }
 
-    private void checked(Map<Listener, WatchCursor> ahead, Answer answer) {
+    private void checked(Map<Listener, Long> versions, WatchCursor mark, Answer answer) {
       checking = false;
-      if (answer instanceof Answer.Confirmed now) {
-        ahead.forEach(
-            (listener, mark) -> {
-              if (!VersionLeaps.wentBack(mark.version(), now.version())) {
-                listener.checked = mark;
-              } else if (audience.contains(listener)) {
-                end(listener, WatchCursor.UNDONE);
-              }
-            });
+      if (!(answer instanceof Answer.Confirmed now && now.result() instanceof byte[] result)) {
+        awaitAfterMs(SLOW_RETRY_MS);
+        return;
       }
+      VersionGaps gaps = VersionGaps.read(new Input(result));
+      versions.forEach(
+          (listener, version) -> {
+            if (!audience.contains(listener) || listener.seen.version() != version) {
+              return;
+            }
+            if (version > now.version() || gaps.contains(version)) {
+              end(listener, WatchCursor.UNDONE);
+              return;
+            }
+            listener.checkedTo = mark.atVersion(now.version());
+            if (latest != null && !offer(listener, latest)) {
+              askForAnyNewer();
+            }
+          });
+      await();
     }
 
     void awaitAfterMs(long delayMs) {

@@ -40,13 +40,25 @@ public record StateQuery(ActorType<?> type, int id) implements ActorMethod {
    */
   public static final int REMAINS = 24;
 
+  /**
+   * To the actor's {@link dev.tern.core.state.VersionGaps}. The argument is a query's method and
+   * arguments, and whoever may watch that may ask.
+   */
+  public static final int GAPS = 25;
+
   /** Null unless the id is one of the above. A method of the type's own comes first. */
   public static @Nullable StateQuery of(@Nullable ActorType<?> type, int id) {
-    return ((id >= GET && id <= ADDED_FIELDS) || (id >= CHANGES && id <= REMAINS))
+    return ((id >= GET && id <= ADDED_FIELDS) || (id >= CHANGES && id <= GAPS))
             && type != null
             && type.method(id) == null
         ? new StateQuery(type, id)
         : null;
+  }
+
+  /** Asks for the {@link #GAPS} of the actor that this query is of. */
+  public static Request gapsFor(Request query) {
+    Output asked = new Output().writeInt(query.method().id()).writeBytes(query.arguments());
+    return new StateQuery(query.method().type(), GAPS).request(query.key(), asked.toBytes());
   }
 
   static byte[] room(int bytes) {
@@ -60,7 +72,7 @@ public record StateQuery(ActorType<?> type, int id) implements ActorMethod {
 
   /** If not, a shard answers it. */
   public boolean isOfOneActor() {
-    return id == GET || id == MIGRATE || id == ERASE;
+    return id == GET || id == MIGRATE || id == ERASE || id == GAPS;
   }
 
   Request request(String key, byte[] arguments) {
@@ -73,6 +85,7 @@ public record StateQuery(ActorType<?> type, int id) implements ActorMethod {
       case GET -> "(get)";
       case SCAN -> "(scan)";
       case CHANGES -> "(changes)";
+      case GAPS -> "(gaps)";
       case MIGRATE -> "(migrate)";
       case SETTLED_SCHEMA -> "(schema)";
       case ERASE, REMAINS -> "(erase)";

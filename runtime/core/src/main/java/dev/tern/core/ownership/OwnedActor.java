@@ -32,6 +32,7 @@ import dev.tern.core.state.NumberFloors;
 import dev.tern.core.state.StateRestore;
 import dev.tern.core.state.StopCause;
 import dev.tern.core.state.StoredState;
+import dev.tern.core.state.VersionGaps;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -45,6 +46,7 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
   static final int HAS_AFFAIRS = 2;
   static final int HAS_TRADES = 4;
   private static final int HAS_FLOORS = 8;
+  private static final int HAS_GAPS = 16;
 
   /**
    * Calls that would take longer together run as they arrive, where the host's intake sees what
@@ -74,6 +76,8 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
 
   /** Those that are its own, or came with it. The cluster's may be higher. */
   private NumberFloors ownFloors = NumberFloors.NONE;
+
+  private VersionGaps gaps = VersionGaps.NONE;
 
   /** Until when the store may hold named outcomes, which a handover must then take along. */
   private long memoriesUntilS;
@@ -115,6 +119,7 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
       openAffairs().readHeader(in, (parts & HAS_TRADES) != 0);
     }
     ownFloors = (parts & HAS_FLOORS) == 0 ? NumberFloors.NONE : NumberFloors.read(in);
+    gaps = (parts & HAS_GAPS) == 0 ? VersionGaps.NONE : VersionGaps.read(in);
     clientTable.readHeader(in, shiftS);
   }
 
@@ -125,6 +130,7 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
     out.writeByte(
         (sequencer == null ? 0 : HAS_SEQUENCER)
             | (hasFloors ? HAS_FLOORS : 0)
+            | (gaps.isEmpty() ? 0 : HAS_GAPS)
             | (affairs == null ? 0 : HAS_AFFAIRS | (affairs.storesTrades() ? HAS_TRADES : 0)));
     if (sequencer != null) {
       sequencer.feed().writeHeader(out);
@@ -134,6 +140,9 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
     }
     if (hasFloors) {
       floors().write(out);
+    }
+    if (!gaps.isEmpty()) {
+      gaps.write(out);
     }
     clientTable.writeHeader(out);
   }
@@ -199,6 +208,8 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
     if (attempt.method() instanceof StateQuery query) {
       if (query.id() == StateQuery.GET) {
         showState(attempt);
+      } else if (query.id() == StateQuery.GAPS) {
+        answerRead(attempt, new Answer.Confirmed(version, gaps.write(new Output()).toBytes()));
       } else {
         repair(attempt);
       }
@@ -265,7 +276,15 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
       row = ActorRow.unsettled(id);
     }
     Answer answer = new Answer.Confirmed(version, row.write(new Output(row.sizeBytes())).toBytes());
-    if (home.settled() && !tooLarge) {
+    if (tooLarge) {
+      attempt.answerAfterCommit(answer);
+    } else {
+      answerRead(attempt, answer);
+    }
+  }
+
+  private void answerRead(CallAttempt attempt, Answer answer) {
+    if (home.settled()) {
       attempt.answerAfterCheck(answer);
     } else {
       attempt.answerAfterCommit(answer);
@@ -346,6 +365,7 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
     Check.that(home.houses(this), "an actor was saved after it had been given up");
     if (of != null && of.version() != version) {
       Check.that(of.version() > version, "the version of an actor fell");
+      gaps = gaps.afterSave(version, of.version());
       version = of.version();
       shard.meta().changeLogs().note(id, state.length);
       if (of.hasEffects() || type.expiryMs() > 0 || (affairs != null && affairs.needsRoom())) {

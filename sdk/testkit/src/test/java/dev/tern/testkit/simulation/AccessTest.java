@@ -23,6 +23,7 @@ import dev.tern.core.call.CallMessage;
 import dev.tern.core.call.UpdateReceipt;
 import dev.tern.core.call.WatchCursor;
 import dev.tern.core.caller.CallerSettings;
+import dev.tern.core.data.StateQuery;
 import dev.tern.core.schema.Catalog;
 import dev.tern.core.shard.HostStats;
 import dev.tern.testkit.cluster.SimClient;
@@ -301,6 +302,15 @@ final class AccessTest {
     }
 
     assertThat(version(MultiProbeRef.Requests.look("guild-1"))).isEqualTo(4);
+  }
+
+  @Test
+  void aPlayerMayAskForTheGapsOfJustWhatHeMayWatch() {
+    SimClient ana = player(scenario.west, "ana");
+    assertThat(scenario.settled(ana, StateQuery.gapsFor(SingleProbeRef.Requests.look("ana"))))
+        .isInstanceOf(Answer.Confirmed.class);
+    assertThat(scenario.settled(ana, StateQuery.gapsFor(SingleProbeRef.Requests.look("bo"))))
+        .isInstanceOf(Answer.Invalid.class);
   }
 
   @Test

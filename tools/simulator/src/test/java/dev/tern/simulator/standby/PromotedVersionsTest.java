@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
+import dev.tern.core.call.CallMessage.Change;
+import dev.tern.core.call.WatchCursor;
 import dev.tern.core.caller.CallerSettings;
 import dev.tern.testkit.cluster.RegionShape;
 import dev.tern.testkit.cluster.SimRegion;
@@ -67,12 +69,47 @@ class PromotedVersionsTest {
     assertThat(confirm(abroad, CoinJarRef.Requests.tags(key))).isGreaterThan(lost);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aWatchEndsOnlyIfItSawWhatWasLostHoweverManyUpdatesFollow(boolean multi) {
+    Request look = multi ? NoticeBoardRef.Requests.tags(key) : CoinJarRef.Requests.tags(key);
+    List<Change> before = watch(home, look, WatchCursor.START);
+    loseSecondUpdate(multi);
+    for (int i = 0; i < 5; i++) {
+      confirm(abroad, i == 2 && !multi ? update(multi).withMoveHere() : update(multi));
+    }
+
+    List<Change> ofLost = watch(abroad, look, firstOfVersion(2, before));
+    List<Change> ofKept = watch(abroad, look, firstOfVersion(1, before));
+    world.runForMs(3000);
+    long last = confirm(abroad, update(multi));
+    world.runForMs(1000);
+
+    assertThat(ofLost).extracting(Change::answer).containsExactly(WatchCursor.UNDONE);
+    assertThat(ofKept.getLast().mark().version()).isEqualTo(last);
+  }
+
+  private static WatchCursor firstOfVersion(long version, List<Change> changes) {
+    return changes.stream()
+        .map(Change::mark)
+        .filter(it -> it.version() == version)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static List<Change> watch(SimRegion through, Request query, WatchCursor after) {
+    List<Change> told = new ArrayList<>();
+    var _ = through.clients().getFirst().caller().watch(query, after, told::add);
+    return told;
+  }
+
   private long loseSecondUpdate(boolean multi) {
     confirm(home, update(multi));
     world.runForMs(1000);
     sites.cluster.links().add(StandbyCluster.cutOff(home.name()));
     long lost = confirm(home, update(multi));
     assertThat(lost).isEqualTo(2);
+    world.runForMs(200);
     home.destroy();
     sites.finish(sites.promote(abroad, home.name(), sites::powerOff));
     sites.awaitServing();
