@@ -20,6 +20,9 @@ If they are too many for a turn, the calls wait, and run at the end of that pass
 | All, but one slice may pass after each firing | The pass may be used long after, when another reminder is due. |
 | Those with an update that was made at or after the reminder's time | Chosen. Time moves on, so nothing starves, and an update's place agrees with its `context.now()`. |
 
+A reminder that an update of the same backlog has set is not saved yet. The running state keeps the earliest such time, a batch ends before an update that is as late, and a save follows at once ([E8007](bugs/E8007-a-reset-set-in-a-cut-erased-later-updates.md)).
+So an actor whose every update sets a reminder with no delay is saved for each.
+
 Ticks hold back no batch. A lobby of megabytes with 20 ticks a second would otherwise be encoded 20 times a second, whatever that costs.
 
 ## What it costs

@@ -23,6 +23,7 @@ Only reads of the empty prefix wait (`EmptyViewGuard`), each by itself, and are 
 
 - Its heartbeats have been silent for a second. One silent host in a region that answers counts only after 5 s, since a failover replaces it sooner.
 - It has answered a glance with `Unused`. That takes a read and no commit, so new actors are served beside a slow disk.
+- It has named its last claim, and the reader's replica of the directory has come that far and lacks the name. That takes nothing of the region's store, and no majority ([E8008](bugs/E8008-one-store-stops-reads-of-new-actors-everywhere.md)).
 - It is the reader's own, and its store is away.
 
 A copy asks only if a read has waited 500 ms, so a sound cluster sends almost no more messages.
@@ -31,3 +32,4 @@ Updates are taken as before. A view that has one says `tentative`, and is served
 ## What it costs
 
 While a sequencer's store is away and the links are sound, a region that has never read the actor cannot read it.
+Each shard reads its last claim as it opens. One that cannot open, for want of its store, holds up the first reads of its names in other regions, if the directory has no majority either.

@@ -10,6 +10,7 @@ import dev.tern.core.activation.Activations;
 import dev.tern.core.activation.WakeConditions;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.call.UpdateReceipt;
+import dev.tern.core.directory.ClaimPosition;
 import dev.tern.core.directory.Location;
 import dev.tern.core.link.ShardMessage.Ahead;
 import dev.tern.core.link.ShardMessage.Glimpse;
@@ -211,6 +212,11 @@ public final class Copy extends Activation {
   /** Takes a region's word that it has no update of the actor. */
   public void isUnusedIn(int region) {
     emptyView.isUnusedIn(region);
+  }
+
+  /** Takes the word of a region that has yet to look in its store. */
+  public void lastClaimOf(int region, ClaimPosition position) {
+    emptyView.askDirectory(region, position);
   }
 
   EmptyViewGuard emptyView() {

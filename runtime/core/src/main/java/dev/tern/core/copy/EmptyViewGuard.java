@@ -3,7 +3,10 @@ package dev.tern.core.copy;
 import dev.tern.api.spi.Answer;
 import dev.tern.core.ActorId;
 import dev.tern.core.cluster.Cluster;
+import dev.tern.core.directory.ClaimPosition;
+import dev.tern.core.directory.Location;
 import dev.tern.core.link.ShardMessage.Step;
+import dev.tern.core.port.Result;
 import dev.tern.core.shard.Shard;
 import java.util.BitSet;
 
@@ -56,6 +59,27 @@ final class EmptyViewGuard {
 
   void isUnusedIn(int region) {
     unusedIn.set(region);
+  }
+
+  /**
+   * Rules out a region that has yet to look in its store, if the nearest replica of the directory
+   * has all of that region's claims, and lacks the name. The directory needs no majority for that.
+   */
+  void askDirectory(int region, ClaimPosition lastClaim) {
+    Cluster cluster = shard.host().cluster();
+    if (cluster.directoryCheck().latest().hasAllClaimsThrough(lastClaim)
+        && !cluster.topology().awaitsDirectory()) {
+      shard
+          .host()
+          .directory()
+          .lookUp(
+              id,
+              result -> {
+                if (result instanceof Result.Ok<Location>(Location noted) && noted.region() == 0) {
+                  isUnusedIn(region);
+                }
+              });
+    }
   }
 
   /**

@@ -89,6 +89,13 @@ public record DirectoryCheck(
                 .anyMatch(end -> end.round() == claimed.round() && !end.precedes(claimed)));
   }
 
+  /** The same, of a replica that may lag. A finished check has the names of all earlier rounds. */
+  public boolean hasAllClaimsThrough(ClaimPosition claimed) {
+    return round() != 0
+        && awaited.isEmpty()
+        && (claimed.equals(ClaimPosition.NONE) || (holds(claimed) && !position.precedes(claimed)));
+  }
+
   /**
    * Even on an operator's word the claimant itself must have answered, since a grant replaces the
    * position that would show what is missing.

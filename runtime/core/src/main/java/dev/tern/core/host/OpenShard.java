@@ -396,11 +396,19 @@ final class OpenShard {
           copy.isUnusedIn(from);
         }
       }
+      case ShardMessage.LastClaim claim -> {
+        if (copies.active(claim.actor()) instanceof Copy copy) {
+          copy.lastClaimOf(from, claim.position());
+        }
+      }
       default -> passToActor(from, message);
     }
   }
 
   private void passToActor(int from, ShardMessage message) {
+    if (message instanceof ShardMessage.Glance glance && !takesWithoutStore(glance)) {
+      ownership.claims().answerWithoutStore(from, glance);
+    }
     // While the store is away, loads would only pile up. The sender will repeat itself.
     if (message instanceof ShardMessage.AboutActor about
         && shard.storeTrouble() != null

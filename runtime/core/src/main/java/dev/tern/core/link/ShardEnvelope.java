@@ -9,6 +9,7 @@ import dev.tern.core.Limits;
 import dev.tern.core.call.AnswerCodec;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.call.UpdateReceipt;
+import dev.tern.core.directory.ClaimPosition;
 import dev.tern.core.directory.Location;
 import dev.tern.core.link.ShardMessage.Ahead;
 import dev.tern.core.link.ShardMessage.AwaitJournals;
@@ -155,6 +156,7 @@ public record ShardEnvelope(int from, int to, int shard, CommitStamp postmark, S
         out.writeList(it.keys(), ConfirmedKey::write);
       }
       case ShardMessage.Unused it -> begin(52, it, out);
+      case ShardMessage.LastClaim it -> it.position().write(begin(53, it, out));
       case Received it -> {
         begin(70, it, out).writeVarLong(it.position()).writeVarLong(it.creditBytes());
         out.writeBoolean(it.dropped()).writeVarLong(it.storeLagMs());
@@ -267,6 +269,7 @@ public record ShardEnvelope(int from, int to, int shard, CommitStamp postmark, S
               in.readVarLong(),
               in.readLong(),
               in.readList(ConfirmedKey::read));
+      case 53 -> new ShardMessage.LastClaim(ActorId.read(in), ClaimPosition.read(in));
       case 52 -> new ShardMessage.Unused(ActorId.read(in));
       case 70 ->
           new Received(

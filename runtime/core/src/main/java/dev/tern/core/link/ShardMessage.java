@@ -5,6 +5,7 @@ import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.call.UpdateReceipt;
+import dev.tern.core.directory.ClaimPosition;
 import dev.tern.core.directory.Location;
 import dev.tern.core.store.Store;
 import java.util.List;
@@ -22,6 +23,7 @@ public sealed interface ShardMessage {
         || this instanceof Locate
         || this instanceof Received
         || this instanceof Unused
+        || this instanceof LastClaim
         || this instanceof Results;
   }
 
@@ -199,6 +201,12 @@ public sealed interface ShardMessage {
 
   /** Answers a {@link Glance}: no update of the actor has been confirmed in this region. */
   record Unused(ActorId actor) implements AboutActor {}
+
+  /**
+   * Answers a {@link Glance} without the store: the shard has created no actor on a later claim
+   * than this. So a replica of the directory that has come so far knows all of its names.
+   */
+  record LastClaim(ActorId actor, ClaimPosition position) implements AboutActor {}
 
   /** Follows a large {@link Push}. The receiving shard answers at once, and without its copy. */
   record LinkProbe(ActorId actor, long ticket) implements AboutActor {}

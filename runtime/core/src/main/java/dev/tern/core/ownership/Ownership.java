@@ -156,6 +156,7 @@ public final class Ownership {
           ShardMessage.ToCopy _,
           ShardMessage.Glimpse _,
           ShardMessage.Unused _,
+          ShardMessage.LastClaim _,
           ShardMessage.AwaitJournals _,
           ShardMessage.JournalsResolved _,
           ShardMessage.FetchEstate _,

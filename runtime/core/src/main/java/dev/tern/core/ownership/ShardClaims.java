@@ -7,6 +7,7 @@ import dev.tern.core.directory.CheckAnswer;
 import dev.tern.core.directory.Claim;
 import dev.tern.core.directory.ClaimPosition;
 import dev.tern.core.directory.DirectoryCheck;
+import dev.tern.core.link.ShardMessage;
 import dev.tern.core.port.Result;
 import dev.tern.core.shard.HostStats;
 import dev.tern.core.shard.Shard;
@@ -15,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One shard's claims of names. It stores the position of the last that it acted on, by which it can
@@ -34,12 +36,26 @@ public final class ShardClaims {
   /** The latest that this epoch has stored. */
   private ClaimPosition stored = ClaimPosition.NONE;
 
+  /** What earlier epochs stored, once that has been read. */
+  private @Nullable ClaimPosition found;
+
   private int answersBegun;
   private boolean answering;
   private long answeredRound;
 
   ShardClaims(Shard shard) {
     this.shard = shard;
+    shard.read(
+        StoreKeys.claimPosition(),
+        value -> found = value.map(Input::new).map(ClaimPosition::read).orElse(ClaimPosition.NONE));
+  }
+
+  /** Says what can be said of a name that is not in memory, in case the store is away. */
+  public void answerWithoutStore(int asker, ShardMessage.Glance glance) {
+    ClaimPosition last = stored.equals(ClaimPosition.NONE) ? found : stored;
+    if (last != null && glance.actor().birthRegion() == 0 && shard.lease().held()) {
+      shard.send(asker, new ShardMessage.LastClaim(glance.actor(), last));
+    }
   }
 
   /**

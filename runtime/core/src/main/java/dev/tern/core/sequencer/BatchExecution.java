@@ -169,6 +169,9 @@ final class BatchExecution implements OffloadedOrdering.Outcome {
   /** Gives the next update its verdict, and returns whether another should follow. */
   private boolean runNext(LiveState live, VerdictPage.Builder verdicts) {
     RecordedUpdate update = updates.next();
+    if (begun() && live.hasReminderBefore(update)) {
+      return false;
+    }
     index++;
     Answer verdict =
         update.id().named() && batch.hasKeys()

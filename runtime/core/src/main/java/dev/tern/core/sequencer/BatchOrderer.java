@@ -81,6 +81,9 @@ final class BatchOrderer {
   /** So many batches left a state that could not be saved. The next save is of no more. */
   private int batchesToCheck;
 
+  /** Whether a reminder that is not yet saved must run before the next batch. */
+  private boolean reminderWaits;
+
   private boolean sliceScheduled;
   private int pauses;
   private boolean retired;
@@ -147,7 +150,7 @@ final class BatchOrderer {
   }
 
   boolean saveIsDue() {
-    boolean due = sharedKeys.saveIsDue();
+    boolean due = reminderWaits || sharedKeys.saveIsDue();
     for (CopyProgress follower : feed.followers()) {
       due |= follower.saveIsDue();
     }
@@ -270,6 +273,11 @@ final class BatchOrderer {
     FairBatchScheduler.Turn turn = nextTurn();
     if (turn == null || mustSaveBefore(turn.from())) {
       // The commit or the save that is awaited brings the next slice.
+      return false;
+    }
+    if (!ordered.isEmpty() && turn.batch().awaitsSaveOf(seat.live())) {
+      reminderWaits = true;
+      saver.request();
       return false;
     }
     if (storeIsBehind()) {
@@ -556,6 +564,7 @@ final class BatchOrderer {
 
   private void clearOrdered() {
     ordered.clear();
+    reminderWaits = false;
     orderedUpdates = 0;
     orderedBytes = 0;
     orderedNanos = 0;

@@ -141,7 +141,7 @@ final class OffloadedOrdering {
     while (spentNanos < STEP_NANOS) {
       BatchExecution next = ready.peek();
       if (next == null || !next.begun()) {
-        if (!grantWish() || ending || next == null) {
+        if (!grantWish() || ending || next == null || next.batch.awaitsSaveOf(live)) {
           return false;
         }
       }

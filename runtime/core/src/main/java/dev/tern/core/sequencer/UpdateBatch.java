@@ -5,6 +5,7 @@ import dev.tern.api.spi.Output;
 import dev.tern.api.spi.Request;
 import dev.tern.core.Check;
 import dev.tern.core.call.CallDates;
+import dev.tern.core.state.LiveState;
 import dev.tern.core.state.RecordedUpdate;
 import dev.tern.core.state.RecordedUpdates;
 import java.util.function.Consumer;
@@ -38,6 +39,11 @@ public record UpdateBatch(long first, int count, byte[] bytes) implements Record
    */
   boolean hasKeys() {
     return bytes[HAS_KEYS_AT] != 0;
+  }
+
+  /** Whether the state must be saved first, so that a reminder which it has set can run. */
+  boolean awaitsSaveOf(LiveState live) {
+    return live.hasEffects() && live.hasReminderBefore(cursor().next());
   }
 
   /** What the batch's own region keeps with it; see {@link Builder#close}. */

@@ -15,6 +15,7 @@ final class KeptEffects {
   private List<Effect> effects = List.of();
 
   private long effectBytes;
+  private long firstReminderMs = Long.MAX_VALUE;
   private long effectRoomBytes = DISCARDED;
   private LetterBudgetCharges surcharges = LetterBudgetCharges.NONE;
   private UpdateOrigin origin = UpdateOrigin.UNKNOWN;
@@ -40,6 +41,11 @@ final class KeptEffects {
     return effects.size();
   }
 
+  /** No reminder among them is due before this, unless it is a tick. */
+  long firstReminderMs() {
+    return firstReminderMs;
+  }
+
   /** Forgets all but the first so many. Their room stays taken. */
   void truncate(int count) {
     effects = new ArrayList<>(effects.subList(0, count));
@@ -49,6 +55,7 @@ final class KeptEffects {
     List<Effect> taken = effects;
     effects = List.of();
     effectBytes = 0;
+    firstReminderMs = Long.MAX_VALUE;
     return taken;
   }
 
@@ -72,6 +79,11 @@ final class KeptEffects {
       return false;
     }
     effectBytes += context.effectBytes();
+    for (Effect effect : asked) {
+      if (effect instanceof Effect.Reminder it && !it.isTick()) {
+        firstReminderMs = Math.min(firstReminderMs, it.dueMs());
+      }
+    }
     if (effects.isEmpty()) {
       effects = asked;
     } else {

@@ -176,6 +176,11 @@ public final class LiveState {
     return effects.count() > 0;
   }
 
+  /** Whether a reminder that has yet to be saved may have been due when an update was made. */
+  public boolean hasReminderBefore(RecordedUpdate update) {
+    return update.wallMs() >= effects.firstReminderMs();
+  }
+
   /** What the updates since the last call have asked for, in order. */
   public List<Effect> takeEffects() {
     return effects.take();

@@ -101,6 +101,40 @@ final class FirstReadTest {
     assertThat(readEach("new", View.TENTATIVE)).hasOnlyElementsOfType(Answer.Confirmed.class);
   }
 
+  /** Of two regions, that also leaves the directory with no majority. */
+  @ParameterizedTest
+  @ValueSource(ints = {5000, 120_000})
+  void orThoughAnotherRegionsStoreIsAway(int awayForMs) {
+    restartFar();
+    ticker.cutOff(far.store().process());
+    world.runForMs(awayForMs);
+
+    assertThat(readEach("new", View.TENTATIVE)).hasOnlyElementsOfType(Answer.Confirmed.class);
+    assertNoneIsEmpty(readEach("far", View.TENTATIVE));
+  }
+
+  @Test
+  void butNotOnTheWordOfAReplicaOfTheDirectoryThatHasMissedClaims() {
+    start("third", 1);
+    var lagging = ticker.near.store().process();
+    var otherStores = ticker.cluster.regions().stream().map(it -> it.store().process()).toList();
+    ticker.cut(
+        (from, to) ->
+            otherStores.containsAll(List.of(from, to)) && (from == lagging) != (to == lagging));
+    publishEach(ticker.farClient, "late");
+    restartFar();
+    ticker.cutOff(far.store().process());
+    world.runForMs(5000);
+
+    assertNoneIsEmpty(readEach("late", View.TENTATIVE));
+  }
+
+  private void restartFar() {
+    far.nodes().getFirst().crash();
+    far.nodes().getFirst().start();
+    world.runForMs(10_000);
+  }
+
   private static void assertNoneIsEmpty(List<Answer> answers) {
     assertThat(answers)
         .filteredOn(it -> !(it instanceof Answer.Refused))
