@@ -48,7 +48,7 @@ All that follows is reasoned. None of the options was built, but for the one und
 - *A counter outside the disks, as in a TPM.* One that rises with each start misses a snapshot of the same run. One that rises with each commit is a fourth replica.
 - *Clients know.* A Java client remembers versions for multi-instance actors only, an HTTP caller need not, and a new client knows nothing.
 - **The last 0.3 s is not covered by the argument.** Other hosts run on, and the runs are the same only because Tern answers before it tells them. If it told them first, the region would stop.
-  That was built once: a lone update took 3.7 ms in place of 2.9, and in a region of two nodes a pause of either held up the other's updates. The update is still on no disk, so it stays out.
+  That was built once: a lone update took 3.7 ms in place of 2.9, and in a region of two nodes a pause of either held up the other's updates. The update is still on no disk, so it stayed out, until it was [built again](witnessed-commits.md).
 
 ### S164
 

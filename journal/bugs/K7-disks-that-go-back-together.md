@@ -1,7 +1,5 @@
 # K7. A store whose disks all went back together served old state as confirmed
 
-**Partly fixed.** [A fix is left to try](../replaced-tests.md#is-a-fix-left-to-try).
-
 **Fixed** where a standby, or the memory of a machine that has not rebooted, knows better. The rest is a limit of [the fault model](../../docs/promises.md#what-no-system-avoids). The word `tern vouch`, of which this page tells, [is gone](../remedies.md).
 
 **Showed** All three disks of a region were put back to one earlier moment, as from a snapshot of its machines. The region then confirmed a read that lacked later
@@ -19,23 +17,9 @@ Take two runs of an only region. In A it loses power at noon, and starts at one.
 Every byte that Tern can read, and the clock, is the same in both. A must serve with no operator, so B serves too. [More](../witnesses.md#what-is-left).
 The same proof shows that a region which restarts cut off from all others [must wait](../witnesses.md#why-a-region-that-restarts-while-cut-off-must-wait). The wait for each single one [could be narrowed](S74-a-restart-waits-for-every-region.md).
 
-**What could still be mended:** Tern's own store goes back under running hosts, and lacks only the last 0.3 s of a host that died with it. That takes most of a group's disks going back to a copy of that very moment.
-`OnlyRegionGoesBackTest.butNotIfItsHostDiedAtOnce` shows it.
-
-**Tried** Each commit of Tern's own store was made to wait, [as one of PostgreSQL does](K8-postgres-goes-back.md), until most of the region's witnesses held its mark in memory. That takes about 20 lines, and the marked case then passes.
-In the simulator a lone update took 3.7 ms in place of 2.9. In a region of two nodes, a pause of either held up every update of the other: 601 ms in place of 3.
-One case of `RepeatedBequestTest` then no longer reached the moment that it scripts.
-
-**Tried again,** with no wait for a host that has no other witness. The marked case, `RepeatedBequestTest` and the fixed seeds of `SimulationTest` passed, and so did the other test classes of `testkit` but for three.
-`WaywardActorTest` and `UpdateOrderTest` failed for reasons of their own. **`PlantedBugTest.isCaughtInAnAmbush` failed in two of its three cases,** which pass without the change:
-
-- `NO_FENCE` under `STRANDED_WRITER`, and `READ_WITHOUT_CHECK` under `STRANDED_READER`, broke no promise in any of their 48 seeds. Each is otherwise caught by the first.
-- Both cut a host off from the other nodes, and leave it its store. With the change such a host can confirm no commit, fence or no fence. Its reads probably wait behind those commits, but that was not traced.
-- Ordinary seeds first caught `NO_FENCE` at seed 357, in place of 36. The run was stopped before they had caught `READ_WITHOUT_CHECK`, and the two bugs after it were not tried.
-
-So no run showed a wrong answer, but the simulator could no longer show there that it notices a missing fence. The change needs new ambushes that are as strict, in which a replaced host still reaches its witnesses, and someone else to check them.
-Fresh seeds, the tests of `recovery` and `simulator`, those of real processes and the bench were not run on it. It is left out as unproved, and not as wrong.
-It helps only where most of a group's disks go back while a host that was told runs on. If all hosts restart, the proof above holds.
+**The last 0.3 s** of a host that died as the store went back used to be missed, though other hosts ran on. [A commit now waits until most witnesses hold its marks](../witnessed-commits.md).
+That was first tried twice, in 20 lines, and left out because two ambushes of `PlantedBugTest` no longer caught their bugs: a host that is cut off from its witnesses can confirm nothing, fence or no fence.
+`WitnessedCommitTest` and `OnlyRegionGoesBackTest.anUpdateThatWasConfirmedAsItsHostDiedIsMissedToo` show it, and the `rollbacks` seeds now excuse no update while a host runs on.
 
 **Test** `StoreGoesBackTest`, `OldStoreIT`, and the seeds of `./tern sim --kind rollbacks`. With the checks switched off, 7 of the first's 8 cases fail, and 61 of 100 seeds. In the first case, on real processes, the read is now refused, with the reason.
 `StoreGoesBackTest.theOnlyRegionOfAClusterCannotKnowIfAllItsHostsRestartToo` shows the cluster of one region, whose read lacks a confirmed update.
