@@ -24,7 +24,23 @@ A state that lacks the field counts with the value that the field was added with
 
 - A region's only node cannot count, since nobody serves its shards meanwhile. It is refused after 20 s; at first it waited, and `tern up` then failed after three minutes with no reason. `host.counted_drops` passes it the count of `tern check`. `tern upgrade` sets that itself.
 - Each loop of that first node scans by itself, so the type is read up to four times over.
-- The last build serves on during the rollout, and could store a new value after the count. That value is carried along unread.
+
+## What the count cannot see
+
+The last build serves on, and can store a value after the count ([E8006](bugs/E8006-a-rollout-dropped-confirmed-values.md)). No scan sees the calls that old clients have yet to make.
+
+| option | verdict |
+| --- | --- |
+| Count again after the rollout, and warn | By then the actors have answered without their values, and a record that was made anew has lost its own. |
+| Announce the drop, have old hosts refuse updates that leave a value there, and then count | No actor would get stuck. But it needs a round through every host, and a way to withdraw it when the count fails or its node dies. It does nothing for `host.counted_drops`. Not built. |
+| **An actor that holds such a value refuses calls** | Chosen. It was rejected above as the only guard. Behind the count it stops only the few actors that raced, and it needs no protocol. |
+
+- A load already keeps the bytes of the fields that it passes over. Only if one of those has a dropped id and a value does `UnmovedValues` walk the state.
+- Under c06151e8 a plain `@Dropped` gave values up, and those actors must serve on. So the history lists the drops that were not counted (`UncountedDrops`). The list is of exceptions, so a host with an old topology refuses too much and not too little.
+  A drop that was once `discarded` or migrated joins it, and so does one since a backup that is restored with `--accept-data-loss`.
+- A refusal needs a way out. Such a field may be migrated though it is dropped, to a new field, and a constant or variant may be declared again.
+- Stored bytes do not tell a sealed type from a record that has one other. Both count as a value, in the count as at a load.
+- A parameter that loses a field is refused at the deploy unless that is `discarded`, just as one that gains a field is. To refuse the calls that hold a value would turn waiting letters into dead ones.
 
 ## Results that old clients read
 

@@ -50,7 +50,7 @@ All have since been made strict again. K7's and D110's cases are marked as expec
 | bug | none left? | why, or the fix |
 | --- | --- | --- |
 | O909b, C3003 | **no** | The leap hides a loss from watches, as above. Keep the version that an actor leapt from, as its event log does. |
-| U4, D204, WD10 | **no** | A value that the last build confirms after the count is dropped in silence. Have an actor that holds a counted field refuse calls, or count again once the rollout has ended and say so. Letters and tasks' arguments are not counted either. |
+| U4, D204, WD10 | yes | An actor that holds a value which the count missed refuses calls, and a parameter loses only a discarded field. |
 | K7 | **no** | Its page leaves out a fix of 20 lines "as unproved, and not as wrong": a commit waits until witnesses hold its mark. It needs two new ambushes. |
 | D7, D110, D113 | **no** | Ask for the operator's word if an unmarked history meets a deque or a sorted collection. Record at the upgrade those initial values that can be recorded. Hold a restore of a backup of format 4 or older to `UpgradeCheck`. |
 | D200 | **no** | State behind an interface or reflection still passes. Refuse a class from another jar whose code cannot be followed, unless it is marked. |

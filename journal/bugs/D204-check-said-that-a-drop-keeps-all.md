@@ -1,6 +1,6 @@
 # D204. `tern check` said that a build which drops a field keeps all that is stored
 
-**Partly fixed.** [A fix is left to try](../replaced-tests.md#is-a-fix-left-to-try).
+**Fixed.** What the count missed was [E8006](E8006-a-rollout-dropped-confirmed-values.md).
 
 **Showed** A build dropped `level`, which most players still held unmoved. The check said "The build keeps all that is stored".
 

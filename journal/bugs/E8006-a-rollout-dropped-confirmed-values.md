@@ -1,6 +1,6 @@
 # E8006. A rollout dropped values that were confirmed after the count
 
-**Open.** The manual warns of it.
+**Fixed.**
 
 **Found by** a scripted simulation of counted drops.
 
@@ -9,7 +9,8 @@ After the rollout 19 of them had nothing. Any field that is seldom set can pass 
 
 **Cause** The count is taken once. The last build serves on and stores into the field, and the new one carries the value along unread.
 
-**Fix** A lead: once the drop is recorded, have a host of the last build refuse an update that leaves a value there, as one that meets a newer state does. `DroppedValues` finds those by the recorded schemas. Count again after every host has heard of that, and only then let the new build serve.
-Less would be to count again after the rollout, and list the actors, whose bytes still hold the values.
+**Fix** No load passes over a value in a field that was dropped as empty. The actor refuses calls and keeps its bytes, until a build migrates the field or discards it. [The design](../counting-drops.md#what-the-count-cannot-see) has the options.
 
-**Test** `DropAttacksTest#aValueThatIsConfirmedDuringTheRolloutIsKept`, in [a patch](../unlanded-task-attacks.diff).
+**Cost** Those 19 players wait for another deploy.
+
+**Test** `CountedDropTest#aValueThatIsConfirmedDuringTheRolloutIsKept`. As first written it wanted the prize from the build that has no such field, which nothing could give. It now allows a refusal there, and then demands every prize from a build that migrates it.

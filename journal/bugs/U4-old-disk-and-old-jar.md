@@ -1,6 +1,6 @@
 # U4. A node that came back with an old disk and an old jar confirmed updates that were then dropped
 
-**Partly fixed.** [A fix is left to try](../replaced-tests.md#is-a-fix-left-to-try).
+**Fixed.** What the count missed was [E8006](E8006-a-rollout-dropped-confirmed-values.md).
 
 A build that drops a field is refused while an actor holds a value in it: see [counting drops](../counting-drops.md).
 

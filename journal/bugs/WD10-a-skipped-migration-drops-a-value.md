@@ -1,6 +1,6 @@
 # WD10. A cluster that skips a migrating build loses the old value
 
-**Partly fixed.** [A fix is left to try](../replaced-tests.md#is-a-fix-left-to-try).
+**Fixed.** What the count missed was [E8006](E8006-a-rollout-dropped-confirmed-values.md).
 
 **Found by** A reading of Tern's defaults and documents.
 

@@ -202,7 +202,7 @@ final class RestoreChecks {
             "%s was written by another build. Found the cluster again with that build, or with one that keeps its data. %s"
                 .formatted(source.folder().path(), objection));
       }
-      history = history.afterRestoring(backedUp);
+      history = history.afterRestoring(backedUp).givingUpDropsSince(backedUp);
     }
     return history;
   }

@@ -12,8 +12,10 @@ import java.lang.annotation.Target;
  * stops the name from being used again, which would bring old values back to life.
  *
  * <p>A build that drops a field, a constant or a variant is refused while any actor still holds it,
- * unless it is {@link #discarded}. A field that is zero, false, null or empty holds nothing. A
- * letter, reminder or journaled update that names a dropped update is rejected.
+ * unless it is {@link #discarded}. A field that is zero, false, null or empty holds nothing. An
+ * actor that gets a value there as the build rolls out keeps it, and refuses calls. Calls cannot be
+ * counted, so a parameter can lose a field only if that is discarded. A letter, reminder or
+ * journaled update that names a dropped update is rejected.
  */
 @Documented
 @Retention(RetentionPolicy.CLASS)

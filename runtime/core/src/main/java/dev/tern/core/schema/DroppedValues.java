@@ -4,15 +4,11 @@ import dev.tern.api.spi.Input;
 import dev.tern.api.spi.codec.Codecs;
 import dev.tern.api.spi.codec.Field;
 import dev.tern.api.spi.codec.Migrations;
-import dev.tern.api.spi.codec.ScalarCodecs;
 import dev.tern.api.spi.codec.Shape;
 import dev.tern.api.spi.codec.Sizes;
 import dev.tern.api.spi.codec.Structs;
-import java.math.BigDecimal;
-import java.math.BigInteger;
-import java.time.Duration;
+import dev.tern.api.spi.codec.UnmovedValues;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
@@ -49,16 +45,16 @@ public final class DroppedValues {
 
   /** Passes over a value and returns whether it is one. {@code now} is null within a drop. */
   private boolean read(Shape old, @Nullable Shape now, Input in, int depth, Set<String> held) {
-    if (old instanceof Shape.Primitive it) {
-      return isNotZero(in, it.widthBytes());
+    if (old instanceof Shape.Primitive
+        || old instanceof Shape.Boxed
+        || old instanceof Shape.ArrayOf
+        || old instanceof Shape.Scalar) {
+      return UnmovedValues.isValue(old, in, depth);
     }
     if (Sizes.skipNull(in)) {
       return false;
     }
     return switch (old) {
-      case Shape.Boxed _ -> isNotZero(in, Sizes.read(in));
-      case Shape.ArrayOf it -> isNotZero(in, Sizes.read(in) * it.element().widthBytes());
-      case Shape.Scalar it -> isNotEmpty(ScalarCodecs.of(it).read(in, 0));
       case Shape.EnumOf _ -> {
         String constant = Codecs.STRING.read(in, 0);
         if (now instanceof Shape.EnumOf it && !it.constants().contains(constant)) {
@@ -84,7 +80,11 @@ public final class DroppedValues {
   private boolean readStruct(
       Shape.Struct old, Shape.@Nullable Struct now, Input in, int depth, Set<String> held) {
     List<Field> lacking = new ArrayList<>(old.fields().get());
-    boolean any = old.isUnion();
+    // Within a drop, it must find whatever a load would.
+    boolean any =
+        now == null
+            && UnmovedValues.isValue(
+                old, new Input(in.array(), in.position(), in.remaining()), depth);
     for (int left = Structs.begin(in, depth); left > 0; left--) {
       int tag = in.readInt();
       Field field = withId(lacking, Field.idIn(tag));
@@ -133,20 +133,5 @@ public final class DroppedValues {
 
   private static @Nullable Field withId(List<Field> fields, int id) {
     return fields.stream().filter(it -> Field.idIn(it.tag()) == id).findFirst().orElse(null);
-  }
-
-  private static boolean isNotZero(Input in, int lengthBytes) {
-    return !Arrays.equals(in.readRaw(lengthBytes), new byte[lengthBytes]);
-  }
-
-  private static boolean isNotEmpty(@Nullable Object scalar) {
-    return switch (scalar) {
-      case null -> false;
-      case String it -> !it.isEmpty();
-      case BigDecimal it -> it.signum() != 0;
-      case BigInteger it -> it.signum() != 0;
-      case Duration it -> !it.isZero();
-      default -> true;
-    };
   }
 }

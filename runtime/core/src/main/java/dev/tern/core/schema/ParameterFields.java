@@ -5,6 +5,7 @@ import static dev.tern.core.schema.SchemaComparison.named;
 
 import dev.tern.api.spi.codec.Field;
 import dev.tern.api.spi.codec.Shape;
+import dev.tern.api.spi.codec.UnmovedValues;
 import dev.tern.core.schema.SchemaComparison.Conflict;
 import dev.tern.core.schema.ShapeTable.StructKey;
 import java.util.ArrayList;
@@ -20,6 +21,7 @@ import java.util.function.Consumer;
 final class ParameterFields {
   private final Consumer<Conflict> conflicts;
   private final List<Conflict> grown = new ArrayList<>();
+  private final List<Conflict> uncountable = new ArrayList<>();
   private final List<String> shrunk = new ArrayList<>();
   private final Set<List<StructKey>> compared = new HashSet<>();
 
@@ -29,6 +31,10 @@ final class ParameterFields {
 
   List<Conflict> grown() {
     return grown;
+  }
+
+  List<Conflict> uncountable() {
+    return uncountable;
   }
 
   List<String> shrunk() {
@@ -53,6 +59,18 @@ final class ParameterFields {
     sentFieldsOf(from).stream()
         .filter(it -> !to.isUnion() && !kept.contains(it))
         .forEach(it -> shrunk.add(to.name() + "." + it));
+    for (String name : UnmovedValues.droppedAsEmptyBy(to)) {
+      if (sentFieldsOf(from).contains(name)) {
+        uncountable.add(
+            new Conflict(
+                "%s loses the field %s.%s, in which old callers and stored calls may hold a value"
+                    .formatted(path, to.name(), name),
+                "Give this parameter a copy of %1$s as it was, under any name, and let the method say what becomes of %2$s. To give such values up, mark %1$s @Dropped(discarded = \"%2$s\")"
+                    .formatted(to.name(), name),
+                false,
+                false));
+      }
+    }
     for (Field field : to.fields().get()) {
       if (named(from.fields().get(), Field::name, field.name()).orElse(null) instanceof Field was) {
         compare(path + "." + field.name(), kind, was.shape(), field.shape());

@@ -6,6 +6,7 @@ import dev.tern.api.spi.ActorMethod.Parameter;
 import dev.tern.api.spi.codec.Field;
 import dev.tern.api.spi.codec.Migrations;
 import dev.tern.api.spi.codec.Shape;
+import dev.tern.api.spi.codec.UnmovedValues;
 import dev.tern.api.spi.codec.Widening;
 import dev.tern.core.schema.Schema.StoredMethod;
 import dev.tern.core.schema.Schema.StoredType;
@@ -34,6 +35,10 @@ final class SchemaComparison {
    */
   record Conflict(String problem, String remedy, boolean carried, boolean outdated) {}
 
+  /** A record or class of a recorded schema, and the one that a build holds in its place. */
+  record StructPair(Shape.Struct old, Shape.Struct now) {}
+
+  private final List<StructPair> pairs = new ArrayList<>();
   private final List<Conflict> conflicts = new ArrayList<>();
   private final List<String> droppedConstants = new ArrayList<>();
   private final Set<String> endedMigrations = new TreeSet<>();
@@ -80,6 +85,11 @@ final class SchemaComparison {
     return parameterFields.grown();
   }
 
+  /** Where a parameter drops a field as empty, which no count can show of calls. */
+  List<Conflict> uncountableDrops() {
+    return parameterFields.uncountable();
+  }
+
   /** The fields that a parameter has lost, or migrates. */
   List<String> shrunkParameters() {
     return parameterFields.shrunk();
@@ -111,6 +121,13 @@ final class SchemaComparison {
         .ifPresent(
             old -> comparison.compareStructs(type, old, build.stateOf(type).orElseThrow(), true));
     return comparison;
+  }
+
+  /** Those within two states of one type, with the states themselves. */
+  static List<StructPair> pairsIn(Shape.Struct old, Shape.Struct now) {
+    SchemaComparison comparison = new SchemaComparison(false);
+    comparison.compareStructs("", old, now, true);
+    return comparison.pairs;
   }
 
   private void missingType(StoredType old) {
@@ -211,6 +228,7 @@ final class SchemaComparison {
     if (!compared.add(List.of(new StructKey(old), new StructKey(now)))) {
       return;
     }
+    pairs.add(new StructPair(old, now));
     compareDrops(path, now.name(), old.dropped(), now.dropped());
     if (old.isClass() && !now.isClass()) {
       stranded(
@@ -291,11 +309,17 @@ final class SchemaComparison {
           "Keep it in @MigratedFrom for just those fields, or drop it");
     } else if (!old.isMigrated()
         && recorded.fields().get().stream().anyMatch(it -> targets.contains(it.name()))) {
-      stranded(
-          "This build migrates %s to a field that is stored already, and would not be computed"
-              .formatted(path),
-          "Migrate it to a field of a new name");
+      conflicts.add(migratesToStored(path));
     }
+  }
+
+  static Conflict migratesToStored(String path) {
+    return new Conflict(
+        "This build migrates %s to a field that is stored already, and would not be computed"
+            .formatted(path),
+        "Migrate it to a field of a new name",
+        false,
+        false);
   }
 
   private void compareNewFields(String path, Shape.Struct old, Shape.Struct now) {
@@ -324,12 +348,18 @@ final class SchemaComparison {
     }
   }
 
-  /** Such a field stays dropped, and is read only where its successors were never stored. */
+  /**
+   * Such a field stays dropped, and is read only where its successors were never stored. One that
+   * was dropped as empty may get new successors, for the sake of the actors that hold it after all.
+   */
   private static boolean resumesMigration(Field field, Shape.Struct old, Shape.Struct now) {
+    List<String> stored = old.fields().get().stream().map(Field::name).toList();
     return field.isMigrated()
         && old.dropped().contains(field.name())
         && now.dropped().contains(field.name())
-        && old.fields().get().stream().map(Field::name).toList().containsAll(field.targets());
+        && (stored.containsAll(field.targets())
+            || (UnmovedValues.droppedAsEmptyBy(old).contains(field.name())
+                && field.targets().stream().noneMatch(stored::contains)));
   }
 
   private void compareFields(String path, Field old, Field now) {
@@ -387,7 +417,7 @@ final class SchemaComparison {
   }
 
   private void compareEnums(String path, Shape.EnumOf old, Shape.EnumOf now) {
-    compareDrops(path, now.name(), old.dropped(), now.dropped());
+    compareDrops(path, now.name(), notBroughtBack(old.dropped(), now.constants()), now.dropped());
     old.constants().stream()
         .filter(it -> !now.constants().contains(it))
         .forEach(it -> missingChoice(path, "constant", it, now.name(), now.dropped()));
@@ -397,13 +427,21 @@ final class SchemaComparison {
     if (!compared.add(List.of(new StructKey(old), new StructKey(now)))) {
       return;
     }
-    compareDrops(path, now.name(), old.dropped(), now.dropped());
+    List<String> variants = now.fields().get().stream().map(Field::name).toList();
+    compareDrops(path, now.name(), notBroughtBack(old.dropped(), variants), now.dropped());
     for (Field variant : old.fields().get()) {
       named(now.fields().get(), Field::name, variant.name())
           .ifPresentOrElse(
               same -> compareFields(path + "." + variant.name(), variant, same),
               () -> missingChoice(path, "variant", variant.name(), now.name(), now.dropped()));
     }
+  }
+
+  /** A constant or variant that was not discarded may come back, for the actors that hold it. */
+  private static List<String> notBroughtBack(List<String> dropped, List<String> declared) {
+    return dropped.stream()
+        .filter(it -> !declared.contains(it) || dropped.contains(Migrations.discardNoteOn(it)))
+        .toList();
   }
 
   private void missingChoice(

@@ -27,6 +27,7 @@ import java.util.stream.Stream;
  * @param upToDate the regions all of whose hosts were last known to run the last of the builds
  * @param addedFields those that stored values may lack, and what each is then read as
  * @param removedTasks those that earlier builds had, whose keys a caller may still repeat
+ * @param uncountedDrops the dropped fields in which an actor may hold a value, and yet serve
  */
 public record SchemaHistory(
     Schema latest,
@@ -36,10 +37,19 @@ public record SchemaHistory(
     long secret,
     List<Integer> upToDate,
     AddedFields addedFields,
-    List<String> removedTasks) {
+    List<String> removedTasks,
+    UncountedDrops uncountedDrops) {
   public static final SchemaHistory NONE =
       new SchemaHistory(
-          Schema.EMPTY, List.of(), false, List.of(), 0, List.of(), AddedFields.NONE, List.of());
+          Schema.EMPTY,
+          List.of(),
+          false,
+          List.of(),
+          0,
+          List.of(),
+          AddedFields.NONE,
+          List.of(),
+          UncountedDrops.NONE);
 
   /** One build: the fingerprint of its schema, and the digest of its code. */
   public record Build(long fingerprint, long digest) {}
@@ -60,6 +70,9 @@ public record SchemaHistory(
 
   /** Disks of format 6 and backups of format 5 name no task that was removed. */
   private static final int HAS_REMOVED_TASKS = 32;
+
+  /** Disks of format 7 and backups of format 6 counted no drop. */
+  private static final int HAS_UNCOUNTED_DROPS = 64;
 
   /** How many changes of the schema a cluster can go back, and how many builds it remembers. */
   private static final int MOST_REMEMBERED = 256;
@@ -88,14 +101,20 @@ public record SchemaHistory(
    * that was deployed before, it is enough that it carries along what it does not know.
    */
   public String objection(Schema build) {
-    return objection(build, List.of());
+    Stream<Conflict> toCalls =
+        includes(build)
+            ? Stream.of()
+            : SchemaComparison.between(latest, build).uncountableDrops().stream();
+    return objection(build, toCalls, List.of());
   }
 
-  private String objection(Schema build, List<Conflict> excused) {
+  private String objection(Schema build, Stream<Conflict> more, List<Conflict> excused) {
     boolean goingBack = includes(build);
     String found =
         Stream.of(
                 conflicts(build),
+                more,
+                uncountedDrops.conflictsBetween(latest, build),
                 build
                     .updateNames()
                     .filter(removedTasks::contains)
@@ -162,7 +181,15 @@ public record SchemaHistory(
     List<Integer> next =
         (runsLast ? Stream.concat(others, Stream.of(region)) : others).sorted().toList();
     return new SchemaHistory(
-        latest, deployed, hadEffects, builds, secret, next, addedFields, removedTasks);
+        latest,
+        deployed,
+        hadEffects,
+        builds,
+        secret,
+        next,
+        addedFields,
+        removedTasks,
+        uncountedDrops);
   }
 
   /** What would lie unused under a build that there is no objection to. */
@@ -218,7 +245,15 @@ public record SchemaHistory(
 
   private SchemaHistory with(AddedFields added) {
     return new SchemaHistory(
-        latest, deployed, hadEffects, builds, secret, upToDate, added, removedTasks);
+        latest,
+        deployed,
+        hadEffects,
+        builds,
+        secret,
+        upToDate,
+        added,
+        removedTasks,
+        uncountedDrops);
   }
 
   /** This history, once a build that there is no objection to has been admitted. */
@@ -235,7 +270,8 @@ public record SchemaHistory(
         secret,
         upToDate,
         addedFields.following(latest, build),
-        removedTasksWith(Stream.of(), build));
+        removedTasksWith(Stream.of(), build),
+        uncountedDrops.following(latest, build));
   }
 
   /** The same, with the build's code on record too, and with a secret if there was none. */
@@ -250,7 +286,8 @@ public record SchemaHistory(
         secret == 0 ? random.nextLong() : secret,
         all.equals(builds) ? upToDate : List.of(),
         next.addedFields,
-        next.removedTasks);
+        next.removedTasks,
+        next.uncountedDrops);
   }
 
   /** What may be shown to a client or an observer. */
@@ -263,7 +300,8 @@ public record SchemaHistory(
         0,
         upToDate,
         addedFields.withoutValues(),
-        removedTasks);
+        removedTasks,
+        uncountedDrops);
   }
 
   /** Why the last build of this cluster must not serve a backup's data, or nothing. */
@@ -289,7 +327,7 @@ public record SchemaHistory(
         backup.latest.hasTasks()
             ? List.of()
             : SchemaComparison.between(backup.latest, latest).grownParameters();
-    String toSchema = backup.objection(latest, excused);
+    String toSchema = backup.objection(latest, Stream.of(), excused);
     return toSchema.isEmpty() && !builds.isEmpty()
         ? backup.objectionToServingOn(latest, builds.getLast().digest())
         : toSchema;
@@ -320,7 +358,8 @@ public record SchemaHistory(
           secret,
           upToDate,
           addedFieldsWith(backup, latest),
-          removedTasksWith(backup.everyTask(), latest));
+          removedTasksWith(backup.everyTask(), latest),
+          uncountedDropsWith(backup, latest));
     }
     Schema last = backup.includes(latest) ? backup.latest : latest;
     return new SchemaHistory(
@@ -331,7 +370,15 @@ public record SchemaHistory(
         secret,
         joined.equals(builds) ? upToDate : List.of(),
         addedFieldsWith(backup, last),
-        removedTasksWith(backup.everyTask(), last));
+        removedTasksWith(backup.everyTask(), last),
+        uncountedDropsWith(backup, last));
+  }
+
+  /** This history, once the operator has given up what was {@link #droppedSince} a backup. */
+  public SchemaHistory givingUpDropsSince(SchemaHistory backup) {
+    UncountedDrops all = uncountedDrops.andAllSince(backup.latest, latest);
+    return new SchemaHistory(
+        latest, deployed, hadEffects, builds, secret, upToDate, addedFields, removedTasks, all);
   }
 
   private Stream<String> everyTask() {
@@ -345,6 +392,12 @@ public record SchemaHistory(
         .filter(it -> !present.contains(it))
         .distinct()
         .toList();
+  }
+
+  private UncountedDrops uncountedDropsWith(SchemaHistory backup, Schema last) {
+    return uncountedDrops
+        .following(latest, last)
+        .and(backup.uncountedDrops.following(backup.latest, last));
   }
 
   private AddedFields addedFieldsWith(SchemaHistory backup, Schema last) {
@@ -402,7 +455,10 @@ public record SchemaHistory(
         hasBuilds ? in.readLong() : 0,
         (flags & HAS_REGIONS) != 0 ? in.readList(Input::readVarInt) : List.of(),
         readAddedFields(flags, latest, in),
-        (flags & HAS_REMOVED_TASKS) != 0 ? in.readList(Input::readString) : List.of());
+        (flags & HAS_REMOVED_TASKS) != 0 ? in.readList(Input::readString) : List.of(),
+        (flags & HAS_UNCOUNTED_DROPS) != 0
+            ? UncountedDrops.read(in)
+            : UncountedDrops.NONE.andAllOf(latest));
   }
 
   private static AddedFields readAddedFields(int flags, Schema latest, Input in) {
@@ -421,7 +477,8 @@ public record SchemaHistory(
                 | (hasBuilds ? HAS_BUILDS : 0)
                 | (upToDate.isEmpty() ? 0 : HAS_REGIONS)
                 | (addedFields.isEmpty() ? 0 : HAS_ADDED_FIELDS)
-                | (removedTasks.isEmpty() ? 0 : HAS_REMOVED_TASKS));
+                | (removedTasks.isEmpty() ? 0 : HAS_REMOVED_TASKS)
+                | HAS_UNCOUNTED_DROPS);
     if (hasBuilds) {
       out.writeList(builds, (it, _) -> out.writeLong(it.fingerprint()).writeLong(it.digest()))
           .writeLong(secret);
@@ -435,5 +492,6 @@ public record SchemaHistory(
     if (!removedTasks.isEmpty()) {
       out.writeList(removedTasks, (name, _) -> out.writeString(name));
     }
+    uncountedDrops.write(out);
   }
 }

@@ -471,11 +471,15 @@ final class ActorObject {
       unchecked = false;
       Input stored = new Input(checkpoint);
       stored.setAddedValues(deployed.get().addedFields().valuesFor(type));
-      actor =
+      Object loaded =
           newborn
               ? type.create()
               : HalfCharacters.keptIf(keepsHalves, () -> type.readState(stored));
       unknownFields = stored.unknownFields();
+      if (unknownFields != null) {
+        deployed.get().uncountedDrops().guardOf(type).requireNoneIn(checkpoint, unknownFields);
+      }
+      actor = loaded;
     }
     return actor;
   }

@@ -55,7 +55,7 @@ final class SchemaHistoryTest {
           @Update void seat(List<String> all) {} | @Update void seat(Deque<String> all) {} | this build takes (Deque<String> all)
           long wonFee;                       | @Dropped("wonFee") :: long epicOre; | Hero.epicOre would be stored under the id of the dropped "wonFee"
           @Dropped("*") ::                   | long gold;                          | Hero dropped "*"
-          @Dropped("B") enum R { A } R r;    | enum R { A, B } R r;                | Keep @Dropped("B") on R
+          @Dropped(discarded = "B") enum R { A } R r; | enum R { A, B } R r;                | Keep @Dropped("B") on R
           """)
   void aBuildThatWouldLoseOrStrandDataIsToldWhatAndTheWayOut(String old, String now, String said) {
     assertThat(after(old).objection(hero(now))).contains(said);

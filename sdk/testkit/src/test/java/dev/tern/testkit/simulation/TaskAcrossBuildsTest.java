@@ -75,7 +75,7 @@ final class TaskAcrossBuildsTest {
           GOLD, GEMS                          | GEMS, GOLD
           (int potions = 3;) (String.*)       | $2 $1
           String label                        | @RenamedFrom("label") String tag
-          (?s)(static final.*)String label.*?;| @Dropped("label") $1
+          (?s)(static final.*)String label.*?;| @Dropped(discarded = "label") $1
           """)
   void itIsFinishedAfterAChangeOfTypes(String pattern, String replacement) {
     assertThat(endUnder(pattern, replacement)).isInstanceOf(Answer.Confirmed.class);
@@ -103,7 +103,10 @@ final class TaskAcrossBuildsTest {
     logIsOfFormat6 = true;
 
     assertListedUnder(
-        FIRST, "(?s)(static final.*)String label.*?;", "@Dropped(\"label\") $1", "the same calls");
+        FIRST,
+        "(?s)(static final.*)String label.*?;",
+        "@Dropped(discarded = \"label\") $1",
+        "the same calls");
   }
 
   /** Earlier releases sorted such a view, as they did the copy that stands for it here. */

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,19 @@ public final class UnknownFields {
 
     boolean has(int id) {
       return Arrays.stream(ids).anyMatch(it -> it == id);
+    }
+
+    private boolean hasValueUnder(Set<Integer> sought) {
+      Input in = new Input(bytes.array(), 0, bytes.size());
+      for (int id : ids) {
+        int tag = in.readInt();
+        if (!sought.contains(id)) {
+          Field.skip(tag, in);
+        } else if (UnmovedValues.isValue(tag, in, 0)) {
+          return true;
+        }
+      }
+      return false;
     }
 
     void write(Output out) {
@@ -162,6 +176,16 @@ public final class UnknownFields {
   public boolean hasNewerWithin(Object actor) {
     return sharesWithNewerField
         || structsWithNewerFields > (of(actor) instanceof Remainder own && own.newer ? 1 : 0);
+  }
+
+  /** Whether a field with one of these ids, in whichever struct, holds a value. */
+  boolean hasValueUnder(Set<Integer> ids) {
+    for (Remainder remainder : remainders.values()) {
+      if (remainder.hasValueUnder(ids)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   static UnknownFields keptWith(Input in) {
