@@ -49,13 +49,18 @@ All have since been made strict again. K7's and D110's cases are marked as expec
 
 | bug | none left? | why, or the fix |
 | --- | --- | --- |
+<<<<<<< HEAD
 | O909b, C3003 | **no** | The leap hides a loss from watches, as above. Keep the version that an actor leapt from, as its event log does. |
 | U4, D204, WD10 | yes | An actor that holds a value which the count missed refuses calls, and a parameter loses only a discarded field. |
+=======
+| O909b, C3003 | yes | An actor now keeps [the versions that it leapt over](number-floors.md#watches), so a watch is always told of a loss. |
+| U4, D204, WD10 | **no** | A value that the last build confirms after the count is dropped in silence. Have an actor that holds a counted field refuse calls, or count again once the rollout has ended and say so. Letters and tasks' arguments are not counted either. |
+>>>>>>> main
 | K7 | **no** | Its page leaves out a fix of 20 lines "as unproved, and not as wrong": a commit waits until witnesses hold its mark. It needs two new ambushes. |
 | D7, D110, D113 | **no** | Ask for the operator's word if an unmarked history meets a deque or a sorted collection. Record at the upgrade those initial values that can be recorded. Hold a restore of a backup of format 4 or older to `UpgradeCheck`. |
 | D200 | **no** | State behind an interface or reflection still passes. Refuse a class from another jar whose code cannot be followed, unless it is marked. |
 | KN5, for one region | **no** | The loss cannot be avoided, but its silence can. The page names the fix: callees keep a record for a week, as traders do. |
-| KN4 | **no** | `promote --stopped` does not read a promoted guest's disks, which may hold a newer copy. |
+| KN4 | yes | `promote --stopped` reads a promoted guest's disks too. What no disk that is left knows to be committed is lost. |
 | G60, G61, G110 | **no** | A region that was left alone and is joined again has no guard. Remove `directory.spread` when the last other region leaves, once the configuration no longer lists it. |
 | KN10 | **no** | Only founders are told who replaced them. Tell every retired member. |
 | WD11 | **no** | `tern erase` can succeed before the list has the key. Refuse it without the list's folder, unless the operator says so. |
