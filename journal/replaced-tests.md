@@ -43,7 +43,7 @@ All have since been made strict again. K7's and D110's cases are marked as expec
 | `SilentLossesTest`, `OldDirectoryTest`, `OldStoreIT`, `StoreMachine` | contract | The guard's case passes, and a twin shows the limit. KN6's case counts leaders in every timing, but ignores the simulator's other findings. |
 | Marked cases of K16, K18, E60, K221, M17, M82, M83, C2101, E92, E120, E160, E180, E1107, D20, D113, D202, D203, KN8, U2009, U7, KN3, KN5, KN7, KN9, K10, D640 and S181 | contract | Each asserts the stated outcome. |
 | Deleted marked cases of O40, W8, and K7 in `StoreGoesBackTest` | contract | O40 and K7 have unmarked twins. W8 concerns only the sample's earlier builds. |
-| Planted bugs | contract | Five went with their code. `task-logs-made-up-key` is not caught by its test, and whether it was before is not known. |
+| Planted bugs | contract | Five went with their code. `task-logs-made-up-key` is caught by `TaskAttacksTest#aKeyOfNoRegionEndsItsTaskAsARejectionDoes`. Its old test refunds on any failure, and a host now finds such a key invalid. |
 
 ## Is a fix left to try?
 
@@ -72,7 +72,6 @@ The other pages of these losses admit nothing that is left.
 The known issues omit these open losses and wrong answers. None is a limit that no system avoids.
 
 - The watch that is not told of a loss, and what is left above of U4, K7, D113, D200, KN5, G60 and M8.
-- Blocking work is done again if its result is over 8 MiB, or cannot be logged and lies behind `Object`. The task could be listed instead.
 - With `allOf`, one branch's rejection hides a bug in its neighbour, so the task ends half done and is not listed.
 - An old Java client misreads a bare result whose `long` became a `double`. Only `tern check` says so.
 

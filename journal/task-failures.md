@@ -25,7 +25,7 @@ If all are needed, the task is rejected, as it would have been. `OldDataIT` fini
 
 ## What is left
 
-`allOf` shows one branch's failure, so a rejection hides a bug in its neighbour. And if a branch throws while another goes on, the other's steps fix the calls, so a mended build can only add the missing one later in the task.
+If a branch throws while another goes on, the other's steps fix the calls, so a mended build can only add the missing one later in the task.
 
 ## The guesses that this replaced
 

@@ -1,6 +1,6 @@
 # E8001. A query that had succeeded timed out in the next run
 
-**Open.**
+**Fixed.**
 
 **Found by** a scripted simulation of the contract for tasks.
 
@@ -10,6 +10,6 @@ The card was then charged, the item never given, and the task ended and was not 
 **Cause** The first step holds the query, which starts its time, but no step holds its answer. `StepWriter.writeAnswers` writes only if an update or work has ended too, and `writeOutcomes` leaves reads out.
 The next run finds the query overdue, so `TaskRun.caughtUp` does not send it, and the code is told `TimedOut`. That is a `Rejected`, and ends the task. By reading, a neighbour that waits out a cut, or a bug that a later build mends, does the same.
 
-**Fix** A lead: log the answer of a timed query whose step is logged, as that of work is. And give an overdue query one try in a new run, since a crash may come before that step.
+**Fix** The answer of a timed query whose step is logged is logged at once, as that of work is. A crash may come before that, so a new run gives such a query its limit again, up to two seconds.
 
-**Test** `TaskAttacksTest#aQueryThatSucceededWithinItsLimitDoesNotTimeOutLater`, in [a patch](../unlanded-task-attacks.diff).
+**Test** `TaskAttacksTest#aQueryThatSucceededWithinItsLimitDoesNotTimeOutLater`. `#aQueryWhoseAnswerWasNeverLoggedGetsOneMoreTry` has the crash.

@@ -1,6 +1,6 @@
 # E8002. Work that was not awaited was forgotten
 
-**Open.**
+**Fixed.**
 
 **Found by** a scripted simulation of the contract for tasks.
 
@@ -9,6 +9,7 @@ and the task was not listed. The manual says that work is tried until it returns
 
 **Cause** A task that has returned waits for its open updates, and not for its work (`TaskRun.awaitsUpdate`). Its log is gone when the work fails. By reading, so it is with the work that loses an `anyOf`.
 
-**Fix** A lead: let open work hold the task's end, as an open update does. The caller then waits for it too, unless he is answered before the mark goes.
+**Fix** Open work holds the task's end, as an open update does. The caller is answered as before, once the log holds all that the code was told, so a slow receipt does not leave him in doubt.
+Another task that awaits this one does wait, since it lets go of this one's records when it is answered.
 
-**Test** `TaskAttacksTest#workThatIsNotAwaitedIsTriedUntilItReturns`, in [a patch](../unlanded-task-attacks.diff).
+**Test** `TaskAttacksTest#workThatIsNotAwaitedIsTriedUntilItReturns`.

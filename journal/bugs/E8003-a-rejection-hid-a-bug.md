@@ -1,6 +1,6 @@
 # E8003. A rejection hid a bug in its refund, or in its neighbour
 
-**Open.** The manual states the case of `allOf`, and not that of `whenComplete`.
+**Fixed,** but for a join of branches that were begun at different times.
 
 **Found by** a scripted simulation of the contract for tasks.
 
@@ -9,7 +9,10 @@ So it ended with `allOf(rejected, throws)`, while `allOf(throws, rejected)` is l
 
 **Cause** `TaskFailures.phaseAfter` sees only the exception of the task's future, and its causes. `whenComplete` keeps the first failure, and `allOf` the leftmost.
 
-**Fix** Two leads. The JDK adds what a `whenComplete` throws to the first failure as suppressed, so look there too. For joins, have the context make futures of a subclass that lists the stages which depend on them, through `newIncompleteFuture`.
-At a rejection, a last stage that has failed with no `Rejected` among its causes is a bug. A stage that the code has handled must not count, and `allOf` itself makes a plain future.
+**Fix** The context's futures are of a subclass, which `TaskStages` lists with the stages that depend on them. An exception is handled if a stage that was given it ended otherwise.
+At a rejection, one that is not handled is the task's failure instead. A `Rejected` keeps no suppressed exceptions, so that subclass watches `whenComplete` itself.
 
-**Test** `TaskAttacksTest#aBugBesideARejectionIsListed`, in [a patch](../unlanded-task-attacks.diff).
+`allOf` makes a plain future, whose handlers are not seen. To count every such exception would list a task that handles it there and is rejected later.
+So it counts only if one of its stages was made in the same turn as one that failed with the rejection. To see those handlers would take weaving, which the test kit does not do.
+
+**Test** `TaskAttacksTest#aBugBesideARejectionIsListed`. `#anExceptionThatWasHandledDoesNotHoldUpARejection` guards the other side.

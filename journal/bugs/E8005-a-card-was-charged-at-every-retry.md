@@ -1,6 +1,6 @@
 # E8005. Behind a generic helper, a card was charged at every retry
 
-**Open.** The manual says that a later run does such work again, and not that this may never end.
+**Fixed.** Work that `c06151e8` logged without its result is still done again, as its manual said.
 
 **Found by** a scripted simulation of the contract for tasks.
 
@@ -9,7 +9,9 @@ The task was listed as making other calls, and went on charging. With no fault, 
 
 **Cause** `WorkResultCheck` passes a type variable. The log then has no result, so each run does the work again (`TaskReplay.redo`), gets another id, and diverges. A stuck task is tried every few minutes.
 
-**Fix** Leads: do not do logged work again under disk format 8, but list the task, as for a result that the build cannot read. Better, treat such a result as a bug in the first run, where a test meets it.
-Or have the compiler follow a type variable to the callers of its method.
+**Fix** The log notes that the work is done and that it cannot hold the result, as for one of over 8 MiB. A later run stops there, and the task is listed.
+The run that has the original therefore does not end for a failure that may pass, but tries again for its three minutes. Sorted maps and sets are logged as such.
 
-**Test** `TaskAttacksTest#workBehindAGenericHelperIsDoneOnce` and `#aSortedMapBehindAGenericHelperKeepsItsType`, in [a patch](../unlanded-task-attacks.diff).
+To fail the first run would show the flaw in a test, but would also strand every task whose result is merely large. To keep the result in memory for the next run is wrong if the code has changed it.
+
+**Test** `TaskAttacksTest#workBehindAGenericHelperIsDoneOnce` and `#aSortedMapBehindAGenericHelperKeepsItsType`. `#aResultThatNoLogHoldsLeavesItsTaskListedAfterACrash` has the crash.

@@ -1,6 +1,6 @@
 # E8009. Timed work ran again where its actor had been
 
-**Open.**
+**Fixed.**
 
 **Found by** a simulation of tasks under a leave.
 
@@ -10,6 +10,6 @@ The old one then charged it again. Nothing had crashed, and the manual says that
 **Cause** `TimeLimits` tries a call again within its run, and `TaskRun.awaits` does not ask whether the log is still here. A run learns that its actor has gone only when it tries to write, or a call comes for it.
 So it goes on for up to three minutes. By reading, it may also do the work after the new region has timed it out and refunded.
 
-**Fix** A lead: have `TaskRun.retry` abandon a run that cannot log, and ask the same in `TaskSender.send` before any work starts.
+**Fix** `TaskSender.send` abandons a run that can no longer log, before it starts work or a query. Work that is under way as its actor moves may still be done again, as after a crash.
 
-**Test** `TaskAttacksTest#workIsNotDoneAgainWhereItsActorWas`, in [a patch](../unlanded-task-attacks.diff).
+**Test** `TaskAttacksTest#workIsNotDoneAgainWhereItsActorWas`.

@@ -1,6 +1,6 @@
 # E8010. A task that waited for an unreadable actor was not listed
 
-**Open.** The task is still tried, so nothing is lost for three and a half days.
+**Fixed.**
 
 **Found by** a scripted simulation of the contract for tasks.
 
@@ -8,6 +8,6 @@
 
 **Cause** `UnfinishedTaskAnswers.causedBy` takes that refusal for one that passes by itself, as in a cut, and such runs count no fault. By reading, the task is listed only once it is too old to be finished.
 
-**Fix** A lead: count a refusal for an unreadable state as a fault, as one for a method that the build lacks is. Or list any task that has got no further for an hour.
+**Fix** A refusal for a state or an argument that the host's build cannot take counts as a fault, as one for a method that it lacks does. To list every task that has waited for an hour would list all those behind a long cut, which need nobody.
 
-**Test** `TaskAttacksTest#aTaskWhoseCalleeCannotBeLoadedIsListed`, in [a patch](../unlanded-task-attacks.diff).
+**Test** `TaskAttacksTest#aTaskWhoseCalleeCannotBeLoadedIsListed`.

@@ -73,7 +73,7 @@ function exactly(this: Record<string, unknown>, name: string, value: unknown): u
     throw new Invalid("an invalid Date cannot be sent");
   }
   if (typeof value === "function") {
-    throw new Invalid("a function cannot be sent; do not await a reference that has a method named then");
+    throw new Invalid("a function cannot be sent");
   }
   if (value instanceof Map || value instanceof Set) {
     throw new Invalid("a Map or a Set cannot be sent; give an object or an array");

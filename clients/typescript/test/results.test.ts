@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { describe, test } from "node:test";
-import { Invalid, UnreadableResult } from "tern-client";
+import { type ActorType, Invalid, UnreadableResult } from "tern-client";
 import { Guild, Player, SingleLog } from "../game/actors.js";
 import { firstLacking, type Structs } from "../src/results.js";
 import { Script } from "./support/scripted.js";
@@ -56,8 +56,23 @@ describe("a result of another build", { timeout: 60_000 }, () => {
   });
 });
 
-test("the functions that `await` gives a method named `then` are not sent as nulls", async (t) => {
+test("a function is not sent as null", async (t) => {
   const log = new Script(t, { timeoutMs: 1000 }).client.actor(SingleLog, "k");
 
   await assert.rejects(log.append((() => {}) as never), Invalid);
+});
+
+test("a reference with a method named `then` can be awaited, and called", { timeout: 60_000 }, async (t) => {
+  const script = new Script(t);
+  const Story: ActorType<"single", { updates: { then(line: string): number }; queries: object; tasks: object }> = {
+    name: "Story",
+    instances: "single",
+    names: { updates: ["then"], queries: [], tasks: [] },
+  };
+  const story = script.client.actor(Story, "k");
+
+  for (const face of [story, story.withVersion()] as unknown[]) assert.equal(await face, face);
+  const told = story.then("the end");
+  (await script.asked()).answer(confirmed(7));
+  assert.equal(await told, 7);
 });

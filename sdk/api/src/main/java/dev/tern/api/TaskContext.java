@@ -36,7 +36,8 @@ public interface TaskContext extends Tern {
    * again, so make that harmless.
    *
    * <p>The result may be a number, text, a time, an enum, or a record, array or collection of
-   * these, in 8 MiB. The future is given a copy of it.
+   * these, in 8 MiB. The future is given a copy of it. With any other result, a crash leaves the
+   * task stuck.
    */
   <T> CompletableFuture<T> blocking(Callable<T> work);
 

@@ -24,7 +24,7 @@ import javax.lang.model.type.WildcardType;
 
 /**
  * Refuses {@linkplain TaskContext#blocking blocking work} whose result a task's log cannot hold,
- * since a retry would do that work again. It looks at every class that is compiled.
+ * since no later run could go on from it. It looks at every class that is compiled.
  */
 final class WorkResultCheck extends TreePathScanner<Void, Void> {
   private static final String REMEDY =
@@ -38,6 +38,12 @@ final class WorkResultCheck extends TreePathScanner<Void, Void> {
           "java.util.Set",
           "java.util.HashSet",
           "java.util.LinkedHashSet",
+          "java.util.SortedSet",
+          "java.util.NavigableSet",
+          "java.util.TreeSet",
+          "java.util.SortedMap",
+          "java.util.NavigableMap",
+          "java.util.TreeMap",
           "java.util.Map",
           "java.util.HashMap",
           "java.util.LinkedHashMap",
@@ -88,7 +94,7 @@ final class WorkResultCheck extends TreePathScanner<Void, Void> {
                     .report(
                         trees,
                         call,
-                        "A task's log cannot hold the %s that this work returns, so a retry would do the work again"
+                        "A task's log cannot hold the %s that this work returns, so a crash would leave the task stuck"
                             .formatted(flaw),
                         REMEDY));
   }

@@ -74,7 +74,7 @@ class BlockingCheckTest {
           """
           () -> new StringBuilder()                       | StringBuilder
           Thread::currentThread                           | Thread
-          () -> List.of(new TreeMap<String, Long>())      | TreeMap
+          () -> List.of(new WeakHashMap<String, Long>())      | WeakHashMap
           () -> new Reply(null)                           | URI
           () -> (Outcome) null                            | URI
           () -> new Box<>(new Thread[0])                  | Thread

@@ -10,7 +10,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Why a call is declined that would lose some of its actor's state. */
-final class StateLoss {
+public final class StateLoss {
   private static final Logger LOG = LoggerFactory.getLogger(StateLoss.class);
 
   static final Answer TOO_MANY_TO_TRY =
@@ -26,7 +26,21 @@ final class StateLoss {
   static final Answer START_AGAIN =
       new Answer.Refused(Answer.Cause.OVERLOADED, "the updates before this one must run again");
 
+  private static final String UNREADABLE = "this build of ";
+  private static final String FIELD_LACKING = "this node's build lacks a field of ";
+
   private StateLoss() {}
+
+  /** Whether a refusal lasts until another build is deployed. */
+  public static boolean awaitsDeploy(Answer answer) {
+    String reason =
+        switch (answer) {
+          case Answer.Refused it -> it.reason();
+          case Answer.InDoubt it -> it.reason();
+          default -> "";
+        };
+    return reason.startsWith(UNREADABLE) || reason.startsWith(FIELD_LACKING);
+  }
 
   /**
    * For a view that failed to load while its updates were being run again. A later load would go on
@@ -50,14 +64,16 @@ final class StateLoss {
   static Answer.Refused unreadable(ActorType<?> type, ActorId id, String where) {
     return new Answer.Refused(
         Answer.Cause.STORE_UNAVAILABLE,
-        "this build of %s cannot read the state of '%s' (%s); deploy one that can"
-            .formatted(type.name(), id.key(), where));
+        UNREADABLE
+            + "%s cannot read the state of '%s' (%s); deploy one that can"
+                .formatted(type.name(), id.key(), where));
   }
 
   static Answer.Refused unwritable(ActorType<?> type, ActorId id, ActorFailures failures) {
     String reason =
-        "this node's build lacks a field of a record or class within %s '%s', which an update could lose; try again once every node has the newer build"
-            .formatted(type.name(), id.key());
+        FIELD_LACKING
+            + "a record or class within %s '%s', which an update could lose; try again once every node has the newer build"
+                .formatted(type.name(), id.key());
     failures.warn(type.name(), "unwritable", reason);
     return new Answer.Refused(Answer.Cause.STORE_UNAVAILABLE, reason);
   }

@@ -21,21 +21,28 @@ import org.jspecify.annotations.Nullable;
  * answered as confirmed, with the bytes for the log. Even the first run is told what those bytes
  * hold. Any other exception may pass, and is answered as in doubt.
  *
- * <p>A result that the log cannot hold has no bytes, and a later run does the work again.
+ * <p>Of a result that the log cannot hold it has only a note. This run is told the original, and no
+ * other can go on. Disk formats up to 7 logged no bytes, and such work is done again.
  */
 final class BlockingCall<T> {
   private static final String NO_ROOM = "too much blocking work is under way";
 
   private record Ending(@Nullable Object result, @Nullable Throwable thrown, Answer answer) {}
 
-  final CompletableFuture<T> future = new CompletableFuture<>();
+  final CompletableFuture<T> future;
   private final Loop loop;
   private final ClassLoader application;
   private final TaskFailures failures;
   private final Callable<T> work;
   private @Nullable Ending ending;
 
-  BlockingCall(Loop loop, ClassLoader application, TaskFailures failures, Callable<T> work) {
+  BlockingCall(
+      Loop loop,
+      ClassLoader application,
+      TaskFailures failures,
+      Callable<T> work,
+      CompletableFuture<T> future) {
+    this.future = future;
     this.loop = loop;
     this.application = application;
     this.failures = failures;
@@ -66,6 +73,13 @@ final class BlockingCall<T> {
   static boolean isHeldBy(Answer logged) {
     return logged.equals(Target.TIMED_OUT)
         || (logged instanceof Answer.Confirmed it && it.result() != null);
+  }
+
+  /** Whether an answer of work says that the log could not hold its result. */
+  static boolean isUnlogged(Answer answer) {
+    return answer instanceof Answer.Confirmed it
+        && it.result() instanceof byte[] bytes
+        && bytes[0] == Tag.UNLOGGED.ordinal();
   }
 
   /** Whether an answer is an exception that may pass, as disk formats up to 7 logged them. */
@@ -115,11 +129,12 @@ final class BlockingCall<T> {
         return copy;
       }
       flaw = "a constructor changes it as it is read back";
-    } catch (RuntimeException e) {
+    } catch (RuntimeException | LinkageError e) {
       flaw = String.valueOf(e.getMessage());
     }
     failures.unlogged(flaw);
-    return new Ending(result, null, new Answer.Confirmed(0, null));
+    return new Ending(
+        result, null, new Answer.Confirmed(0, Tag.UNLOGGED.begin(new Output()).toBytes()));
   }
 
   private Ending rejected(Rejected thrown) {
@@ -137,7 +152,7 @@ final class BlockingCall<T> {
     byte[] bytes = Objects.requireNonNull(answer.result());
     return thrownIn(bytes) instanceof Throwable thrown
         ? new Ending(null, thrown, answer)
-        : new Ending(WorkResults.read(bytes, application), null, answer);
+        : new Ending(new WorkResultReader(application).read(bytes), null, answer);
   }
 
   private @Nullable Throwable thrownIn(byte[] bytes) {

@@ -37,6 +37,11 @@ record LimitedContext(TaskCalls code, long limitMs) implements TaskContext {
   }
 
   @Override
+  public <T> CompletableFuture<T> newFuture() {
+    return code.stages().create();
+  }
+
+  @Override
   public String key() {
     return code.key();
   }

@@ -20,6 +20,8 @@ final class OpenCalls {
   /** Spares a task with no work a search. */
   private boolean hasHadWork;
 
+  private boolean hasUnloggedResult;
+
   void add(TaskCall call) {
     hasHadWork |= call.kind == Kind.BLOCKING;
     byNumber.put(call.number, call);
@@ -44,7 +46,13 @@ final class OpenCalls {
     if (!call.tentative) {
       byNumber.remove(call.number);
       hasActed |= call.mayHaveActedBy(answer);
+      hasUnloggedResult |= call.kind == Kind.BLOCKING && BlockingCall.isUnlogged(answer);
     }
+  }
+
+  /** Whether the code rests on a result of work that no later run could be told. */
+  boolean hasUnloggedResult() {
+    return hasUnloggedResult;
   }
 
   /** Forgets the reads, and all that has not left and now never will. */
@@ -60,6 +68,10 @@ final class OpenCalls {
   /** Whether nothing has changed or will, and a new task could submit these updates anew. */
   boolean areWhollyLost() {
     return !hasActed && !any(it -> !it.isLost() || it.hasOwnKey);
+  }
+
+  boolean hasWork() {
+    return hasHadWork && any(it -> it.kind == Kind.BLOCKING);
   }
 
   boolean hasWorkUnderWay() {

@@ -6,7 +6,9 @@ import dev.tern.core.shard.HostStats;
 import dev.tern.core.task.RunEnding.Cause;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,6 +21,7 @@ final class RunCloser {
   private final StepWriter nextStep;
   private final Consumer<RunEnding> onEnd;
   private final List<CallAttempt> attempts = new ArrayList<>(1);
+  private @Nullable CallAttempt latest;
   private boolean closed;
 
   RunCloser(HostStats stats, TaskLog log, StepWriter nextStep, Consumer<RunEnding> onEnd) {
@@ -36,10 +39,11 @@ final class RunCloser {
     attempt.expose();
     attempts.removeIf(CallAttempt::answered);
     attempts.add(attempt);
+    latest = attempt;
   }
 
   CallAttempt latest() {
-    return attempts.getLast();
+    return Objects.requireNonNull(latest);
   }
 
   /** Unless an earlier run has made calls, nothing has happened, and this leaves no doubt. */
@@ -59,6 +63,16 @@ final class RunCloser {
   /** For an answer that rests on what the log holds. */
   void answerAfterCommit(Answer answer) {
     close(it -> it.answerAfterCommit(answer), causeOf(answer), reasonOf(answer));
+  }
+
+  boolean hasCallers() {
+    return !attempts.isEmpty();
+  }
+
+  /** Tells those who wait an outcome that follows from the log, while the run goes on. */
+  void answerAhead(Answer outcome) {
+    attempts.forEach(it -> it.answerAfterCommit(outcome));
+    attempts.clear();
   }
 
   void answer(Answer answer) {

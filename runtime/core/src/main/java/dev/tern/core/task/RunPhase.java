@@ -11,7 +11,9 @@ sealed interface RunPhase {
   /** The code's calls leave, and it is told their answers. */
   record Running() implements RunPhase {}
 
-  /** As {@link Running}, though the code has its outcome. That waits for the last updates. */
+  /**
+   * As {@link Running}, though the code has its outcome. That waits for the last updates and work.
+   */
   record Returned(Answer outcome) implements RunPhase {}
 
   /**

@@ -18,7 +18,7 @@ final class StepWriter {
   private final UnloggedAnswers heard;
   private final List<TaskCall> calls = new ArrayList<>();
 
-  /** The numbers of the updates and the work that are among those answers. */
+  /** The numbers of the updates, the work and the timed reads that are among those answers. */
   private final BitSet withOutcome = new BitSet(0);
 
   private int loggedCalls;
@@ -49,6 +49,11 @@ final class StepWriter {
     return !calls.isEmpty() || mustWrite;
   }
 
+  /** Has the next step logged at once, if the code has been told anything since the last. */
+  void keepAnswers() {
+    mustWrite |= !heard.isEmpty();
+  }
+
   void asked(TaskCall call) {
     if (call.kind != Kind.READ) {
       calls.add(call);
@@ -63,8 +68,10 @@ final class StepWriter {
   /** Takes an answer that the code is about to be told. */
   void hear(TaskCall call, Answer answer) {
     heard.add(new Told(call.number, answer));
-    withOutcome.set(call.number, call.logged);
-    mustWrite |= call.kind == Kind.BLOCKING;
+    // A later run would find that the time of such a read is up.
+    boolean isDated = call.kind == Kind.READ && call.isTimed() && call.number < loggedCalls;
+    withOutcome.set(call.number, call.logged || isDated);
+    mustWrite |= call.kind == Kind.BLOCKING || isDated;
   }
 
   void retract(TaskCall call) {

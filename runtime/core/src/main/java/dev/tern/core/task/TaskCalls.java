@@ -55,6 +55,7 @@ final class TaskCalls {
   private final CallsDigester digester;
   private final Catalog catalog;
   private final CallNumbers numbers = new CallNumbers();
+  private final TaskStages stages = new TaskStages();
   private int piecesOfWork;
 
   /** Null unless the task began under disk format 6 or older. */
@@ -112,6 +113,10 @@ final class TaskCalls {
 
   CallNumbers numbers() {
     return numbers;
+  }
+
+  TaskStages stages() {
+    return stages;
   }
 
   /** Call this before the code starts, with the steps that it is to be told again. */
@@ -298,7 +303,8 @@ final class TaskCalls {
   }
 
   <T> CompletableFuture<T> blocking(Callable<T> work, long limitMs) {
-    BlockingCall<T> blocking = new BlockingCall<>(loop, application, failures, work);
+    BlockingCall<T> blocking =
+        new BlockingCall<>(loop, application, failures, work, stages.create());
     piecesOfWork++;
     TaskCall asked =
         number(

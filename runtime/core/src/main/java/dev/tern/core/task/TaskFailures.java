@@ -73,10 +73,7 @@ record TaskFailures(Shard shard, CallAttempt first) {
    * something, unless the code was {@code told} some of its {@code logged} failures.
    */
   RunPhase phaseAfter(Throwable failure, LoggedFailures logged, List<Integer> told) {
-    Throwable thrown =
-        failure instanceof CompletionException && failure.getCause() instanceof Throwable cause
-            ? cause
-            : failure;
+    Throwable thrown = unwrapped(failure);
     if (thrown instanceof RunStopped stop) {
       return stopped(stop);
     }
@@ -94,8 +91,14 @@ record TaskFailures(Shard shard, CallAttempt first) {
         : new Halted(CODE_FAILED, "its code keeps failing: " + rejection.reason(), rejection);
   }
 
+  static Throwable unwrapped(Throwable failure) {
+    return failure instanceof CompletionException && failure.getCause() instanceof Throwable cause
+        ? cause
+        : failure;
+  }
+
   /** To wrap a rejection is to throw it on. */
-  private static boolean comesOfRejection(Throwable thrown) {
+  static boolean comesOfRejection(Throwable thrown) {
     return Stream.iterate(thrown, Objects::nonNull, Throwable::getCause)
         .limit(MOST_CAUSES)
         .anyMatch(Rejected.class::isInstance);
@@ -120,7 +123,7 @@ record TaskFailures(Shard shard, CallAttempt first) {
         .warn(
             task.type().name(),
             task.name(),
-            "A retry of %s would do its blocking work again, since the result cannot be logged: %s"
+            "A crash or a move would leave %s stuck, since the result of its blocking work cannot be logged: %s"
                 .formatted(task, flaw));
   }
 

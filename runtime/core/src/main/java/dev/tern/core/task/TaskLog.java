@@ -273,6 +273,11 @@ final class TaskLog {
     return call.id().named() && call.floor() != 0;
   }
 
+  /** Whether another task awaits this one, and will let go of its records once it is answered. */
+  boolean isAwaited() {
+    return call.id().awaited() || hasKeyFromTask();
+  }
+
   boolean hasSteps() {
     return length > 0;
   }

@@ -136,6 +136,10 @@ final class TaskReplay {
     if (isFailure) {
       toldFailures.add(call.number);
     }
+    if (call.work != null && BlockingCall.isUnlogged(told.answer())) {
+      closer.answer(UnfinishedTaskAnswers.RESULT_UNLOGGED);
+      return false;
+    }
     if (call.work == null || BlockingCall.isHeldBy(told.answer())) {
       run.tell(call, told.answer());
       return true;
@@ -169,8 +173,8 @@ final class TaskReplay {
   }
 
   /**
-   * Does again some blocking work whose ending the log could not hold. The code is told of a
-   * failure only if an earlier run went on from one, as under disk format 5.
+   * Does again some blocking work whose ending an older format could not hold. The code is told of
+   * a failure only if an earlier run went on from one, as under disk format 5.
    */
   private void redo(TaskCall work, boolean threwBefore, int step, int nextAnswer) {
     shard.host().stats().add(HostStats.Event.TASK_WORK_REDONE);

@@ -134,6 +134,9 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run, TimeLimits.Run {
   void join(CallAttempt attempt) {
     closer.add(attempt);
     open.all().stream().filter(it -> it.state == State.STALLED).toList().forEach(sender::send);
+    if (phase instanceof Returned) {
+      advanceSoon();
+    }
   }
 
   /** Ends the run. From here on it logs nothing, and its code is told nothing. */
@@ -210,7 +213,7 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run, TimeLimits.Run {
     if (leftOut != null) {
       nextStep.retract(leftOut);
     }
-    open.all().stream().filter(TaskCall::isTimed).forEach(limits::watch);
+    open.all().stream().filter(TaskCall::isTimed).forEach(limits::resume);
     List<TaskCall> unsent =
         open.all().stream()
             .filter(it -> it.underWay() && (it.logged || it.kind == Kind.READ))
@@ -341,6 +344,7 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run, TimeLimits.Run {
     if (phase instanceof Halted) {
       return;
     }
+    code.stages().nextTurn();
     try {
       call.listener.accept(answer);
     } catch (RunStopped e) {
@@ -363,7 +367,8 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run, TimeLimits.Run {
     RunPhase next =
         failure == null
             ? new Returned(TaskFailures.unlessTooLarge(new Answer.Confirmed(0, value)))
-            : failures.phaseAfter(failure, log.failures(), replay.toldFailures());
+            : failures.phaseAfter(
+                code.stages().worstBeside(failure), log.failures(), replay.toldFailures());
     if (next instanceof Halted it) {
       halt(it);
     } else {
@@ -405,16 +410,34 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run, TimeLimits.Run {
           endHalted(it);
         }
       }
-      case Returned(Answer outcome) when nextStep.calls().isEmpty() && !awaitsUpdate() ->
+      case Returned(Answer outcome) when nextStep.calls().isEmpty() && !awaitsUpdate() -> {
+        if (open.hasWork()) {
+          awaitWork(outcome);
+        } else {
           finish(code.withVersions(outcome));
-      case Running _, Returned _ -> {
-        if (nextStep.isDue()) {
-          logStep();
-        } else if (open.areAllHeldUp()) {
-          heldUp();
         }
       }
+      case Running _, Returned _ -> goOn();
     }
+  }
+
+  private void goOn() {
+    if (nextStep.isDue()) {
+      logStep();
+    } else if (open.areAllHeldUp()) {
+      heldUp();
+    }
+  }
+
+  /** Work that the code did not await holds up the task's end, and not its callers. */
+  private void awaitWork(Answer outcome) {
+    if (closer.hasCallers() && !log.isAwaited()) {
+      nextStep.keepAnswers();
+      if (!nextStep.isDue()) {
+        closer.answerAhead(log.unlessOutdated(code.withVersions(outcome)));
+      }
+    }
+    goOn();
   }
 
   /** True for the turn before {@link #returned} hears how. */
@@ -456,6 +479,9 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run, TimeLimits.Run {
     if (phase instanceof Running && open.areWhollyLost() && !log.hasKeyFromTask()) {
       open.all().forEach(it -> releases.heard(it, Objects.requireNonNull(it.failure)));
       finish(Objects.requireNonNull(open.all().iterator().next().failure));
+    } else if (open.hasUnloggedResult() && open.worstFailure() != null) {
+      // No later run could get this far, so this one keeps trying for as long as it may.
+      open.all().forEach(it -> limits.tryAgain(it, sender::send));
     } else if (open.worstFailure() instanceof TaskCall failed) {
       saveProgress();
       closer.answer(failed.whyHeldUp(), failed.trouble());

@@ -49,7 +49,8 @@ final class TaskSender {
     if (call.state == State.TIMED_OUT) {
       return;
     }
-    if (run.overdue()) {
+    // Where the actor has gone, another run may have done this work, or timed it out.
+    if (run.overdue() || (!call.updates() && !log.isCurrent())) {
       run.abandon();
       return;
     }

@@ -4,6 +4,7 @@ import dev.tern.core.shard.Shard;
 import dev.tern.core.task.TaskCall.State;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Times those calls of one run that the code made {@linkplain dev.tern.api.TaskContext#within
@@ -16,6 +17,9 @@ final class TimeLimits {
 
   /** A timer cannot be cancelled, and must not keep an ended run in memory for long. */
   private static final long LONGEST_TIMER_MS = 1000;
+
+  /** An earlier run may have had a read's answer in time, and ended before it could log that. */
+  private static final long LAST_TRY_MS = 2000;
 
   /** The run whose calls these are. */
   interface Run {
@@ -56,12 +60,20 @@ final class TimeLimits {
     undated.clear();
   }
 
+  /** As {@link #watch}, for a call that is open when a replay ends. */
+  void resume(TaskCall call) {
+    if (call.kind == TaskCall.Kind.READ) {
+      call.askedMs += Math.max(0, Math.min(call.limitMs, LAST_TRY_MS) - leftMs(call));
+    }
+    watch(call);
+  }
+
   boolean isOverdue(TaskCall call) {
     return call.isTimed() && leftMs(call) <= 0;
   }
 
   /** Has a call time out when that is due. An update that may yet be applied never does. */
-  void watch(TaskCall call) {
+  private void watch(TaskCall call) {
     if (!call.updates()) {
       when(call, call.askedMs, call.limitMs, () -> run.timedOut(call));
     }
@@ -70,13 +82,28 @@ final class TimeLimits {
   /** Takes a read or work that has failed, or an update that was lost. */
   void failed(TaskCall call) {
     call.state = State.PAUSED;
-    long longestMs = Math.min(FIRST_PAUSE_MS << Math.min(call.failures++, 16), LONGEST_PAUSE_MS);
-    long pauseMs = shard.host().loop().random().nextLong(longestMs / 2, longestMs);
+    long pauseMs = nextPauseMs(call);
     if (pauseMs < leftMs(call) && !call.hasOwnKey) {
       when(call, nowMs(), pauseMs, () -> run.retry(call));
     } else if (call.updates()) {
       when(call, call.askedMs, call.limitMs, () -> run.timedOut(call));
     }
+  }
+
+  /** Tries a call with no limit again in this run, after a pause. */
+  void tryAgain(TaskCall call, Consumer<TaskCall> send) {
+    if (call.state == State.STALLED) {
+      call.state = State.SENT;
+      when(call, nowMs(), nextPauseMs(call), () -> send.accept(call));
+    } else if (call.state == State.FAILED && !call.hasOwnKey) {
+      call.state = State.PAUSED;
+      when(call, nowMs(), nextPauseMs(call), () -> run.retry(call));
+    }
+  }
+
+  private long nextPauseMs(TaskCall call) {
+    long longestMs = Math.min(FIRST_PAUSE_MS << Math.min(call.failures++, 16), LONGEST_PAUSE_MS);
+    return shard.host().loop().random().nextLong(longestMs / 2, longestMs);
   }
 
   private void when(TaskCall call, long fromMs, long afterMs, Runnable action) {

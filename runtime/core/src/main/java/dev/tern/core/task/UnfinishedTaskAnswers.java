@@ -2,6 +2,7 @@ package dev.tern.core.task;
 
 import dev.tern.api.spi.Answer;
 import dev.tern.core.call.AnswerCodec;
+import dev.tern.core.state.StateLoss;
 
 /** What a caller is told when a run of a task ends with no outcome. */
 final class UnfinishedTaskAnswers {
@@ -15,6 +16,10 @@ final class UnfinishedTaskAnswers {
       new Answer.InDoubt(
           "one of the task's calls is quarantined or met a host whose build lacks"
               + " it; retry with the same id after the release or the upgrade");
+  static final Answer CALLEE_UNREADABLE =
+      new Answer.InDoubt(
+          "the task calls an actor whose state or arguments its host's build cannot take; deploy one"
+              + " that can, and retry with the same id");
   static final Answer WORK_FAILED =
       new Answer.InDoubt(
           "the task's blocking work has failed, and will be tried again; see the node's log, and retry"
@@ -69,6 +74,11 @@ final class UnfinishedTaskAnswers {
           "the task may be part done, and this build cannot read the result of one of its calls; deploy"
               + " a build that can");
 
+  static final Answer RESULT_UNLOGGED =
+      new Answer.InDoubt(
+          "the task is part done, and its log could not hold the result of its blocking work, which"
+              + " is not done again; look at that work and at the actors that it calls");
+
   static final Answer KEY_LOST =
       new Answer.InDoubt(
           "the task has begun, and gives a call an idempotency key that was rejected as lost, so"
@@ -82,6 +92,7 @@ final class UnfinishedTaskAnswers {
         || answer.equals(WORK_FAILED)
         || answer.equals(CODE_FAILED)
         || answer.equals(TURNED_AWAY)
+        || answer.equals(CALLEE_UNREADABLE)
         || answer.equals(QUARANTINED);
   }
 
@@ -97,6 +108,9 @@ final class UnfinishedTaskAnswers {
     if (AnswerCodec.turnedAway(failure) || failure.equals(QUARANTINED)) {
       return TURNED_AWAY;
     }
+    if (StateLoss.awaitsDeploy(failure) || failure.equals(CALLEE_UNREADABLE)) {
+      return CALLEE_UNREADABLE;
+    }
     if (failure instanceof Answer.Confirmed || failure.equals(RESULT_LOST)) {
       return RESULT_LOST;
     }
@@ -106,6 +120,7 @@ final class UnfinishedTaskAnswers {
     return failure.equals(DIVERGED)
             || failure.equals(STRANDED)
             || failure.equals(LOG_LOST)
+            || failure.equals(RESULT_UNLOGGED)
             || failure.equals(KEY_LOST)
             || failure.equals(RESULT_UNREADABLE)
             || failure.equals(TURNED_AWAY)

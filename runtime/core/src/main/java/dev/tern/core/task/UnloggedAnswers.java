@@ -38,6 +38,10 @@ final class UnloggedAnswers {
     latestBytes += bytes;
   }
 
+  boolean isEmpty() {
+    return full.isEmpty() && latest.isEmpty();
+  }
+
   boolean fitOneStep() {
     return full.isEmpty();
   }

@@ -1,6 +1,5 @@
 package dev.tern.core.task;
 
-import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
 import dev.tern.api.spi.Utf8;
@@ -9,15 +8,9 @@ import dev.tern.api.spi.codec.ScalarCodecs;
 import dev.tern.api.spi.codec.Shape.Scalar;
 import dev.tern.core.Limits;
 import java.lang.reflect.Array;
-import java.lang.reflect.Constructor;
 import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -55,9 +48,11 @@ final class WorkResults {
     SET,
     MAP,
     ARRAY,
-    RECORD;
+    RECORD,
+    /** The work returned a result that the log could not hold. */
+    UNLOGGED;
 
-    private static final Tag[] ALL = values();
+    static final Tag[] ALL = values();
 
     Output begin(Output out) {
       return out.writeByte(ordinal());
@@ -72,17 +67,6 @@ final class WorkResults {
       return encode(value, 0);
     } catch (ReflectiveOperationException e) {
       throw new Malformed("a component of a record cannot be read: " + e.getCause());
-    }
-  }
-
-  /** Throws {@link Malformed} if this loader's classes cannot take the value as it was logged. */
-  static @Nullable Object read(byte[] bytes, ClassLoader loader) {
-    try {
-      return decode(bytes, loader);
-    } catch (ReflectiveOperationException | IllegalArgumentException | LinkageError e) {
-      throw new Malformed(
-          "the result of blocking work does not fit this build: "
-              + (e.getCause() == null ? e : e.getCause()));
     }
   }
 
@@ -112,9 +96,10 @@ final class WorkResults {
       case Record it -> writeRecord(it, out, depth);
       case Optional<?> it -> writePart(it.orElse(null), Tag.OPTIONAL.begin(out), depth);
       case List<?> it -> writeParts(it, Tag.LIST.begin(out), depth);
-      case Set<?> it -> writeParts(it, Tag.SET.begin(out), depth);
+      case Set<?> it ->
+          writeParts(it, Tag.SET.begin(out).writeByte(KeyOrder.of(it).ordinal()), depth);
       case Map<?, ?> it -> {
-        Tag.MAP.begin(out);
+        Tag.MAP.begin(out).writeByte(KeyOrder.of(it.keySet()).ordinal());
         for (Map.Entry<?, ?> entry : it.entrySet()) {
           writePart(entry.getKey(), out, depth);
           writePart(entry.getValue(), out, depth);
@@ -156,6 +141,7 @@ final class WorkResults {
   private static void writeRecord(Record value, Output out, int depth)
       throws ReflectiveOperationException {
     Tag.RECORD.begin(out).writeString(value.getClass().getName());
+    out.writeBoolean(RenamedRecords.mayBeRenamed(value.getClass()));
     for (RecordComponent component : value.getClass().getRecordComponents()) {
       Method accessor = component.getAccessor();
       accessor.trySetAccessible();
@@ -179,102 +165,5 @@ final class WorkResults {
     if (bytes > Limits.RESULT_BYTES) {
       throw new Malformed("it takes more than " + Limits.RESULT_BYTES + " bytes");
     }
-  }
-
-  private static @Nullable Object decode(byte[] bytes, ClassLoader loader)
-      throws ReflectiveOperationException {
-    Input in = new Input(bytes);
-    return switch (in.readEnum(Tag.ALL)) {
-      case NULL -> null;
-      case BOOLEAN -> in.readBoolean();
-      case BYTE -> (byte) in.readInt();
-      case SHORT -> (short) in.readInt();
-      case CHAR -> (char) in.readInt();
-      case INT -> in.readInt();
-      case LONG -> in.readLong();
-      case FLOAT -> Float.intBitsToFloat(in.readInt());
-      case DOUBLE -> Double.longBitsToDouble(in.readLong());
-      case STRING -> in.readString();
-      case CHARS -> readChars(in);
-      case BYTES -> in.readBytes();
-      case SCALAR -> ScalarCodecs.of(Scalar.valueOf(in.readString())).read(in, 0);
-      case ENUM -> constantOf(Class.forName(in.readString(), false, loader), in.readString());
-      case OPTIONAL -> Optional.ofNullable(decode(in.readBytes(), loader));
-      case LIST -> readParts(in, loader);
-      case SET -> new LinkedHashSet<>(readParts(in, loader));
-      case MAP -> readMap(in, loader);
-      case ARRAY -> arrayOf(Class.forName(in.readString(), false, loader), readParts(in, loader));
-      case RECORD -> readRecord(Class.forName(in.readString(), false, loader), in, loader);
-      case THROWN -> throw new Malformed("an exception is no result");
-    };
-  }
-
-  private static String readChars(Input in) {
-    StringBuilder text = new StringBuilder();
-    while (in.remaining() > 0) {
-      text.append((char) in.readVarInt());
-    }
-    return text.toString();
-  }
-
-  private static Object constantOf(Class<?> type, String name) {
-    return Stream.ofNullable(type.getEnumConstants())
-        .flatMap(Arrays::stream)
-        .filter(it -> ((Enum<?>) it).name().equals(name))
-        .findAny()
-        .orElseThrow(() -> new Malformed(type.getName() + " has no constant " + name));
-  }
-
-  private static List<@Nullable Object> readParts(Input in, ClassLoader loader)
-      throws ReflectiveOperationException {
-    List<@Nullable Object> parts = new ArrayList<>();
-    while (in.remaining() > 0) {
-      parts.add(decode(in.readBytes(), loader));
-    }
-    return parts;
-  }
-
-  private static Map<?, ?> readMap(Input in, ClassLoader loader)
-      throws ReflectiveOperationException {
-    Map<@Nullable Object, @Nullable Object> map = new LinkedHashMap<>();
-    while (in.remaining() > 0) {
-      map.put(decode(in.readBytes(), loader), decode(in.readBytes(), loader));
-    }
-    return map;
-  }
-
-  private static Object arrayOf(Class<?> type, List<@Nullable Object> elements) {
-    Object array = Array.newInstance(type.componentType(), elements.size());
-    for (int i = 0; i < elements.size(); i++) {
-      Array.set(array, i, elements.get(i));
-    }
-    return array;
-  }
-
-  /** A later build may have reordered, widened or dropped components. None is made up. */
-  private static Object readRecord(Class<?> type, Input in, ClassLoader loader)
-      throws ReflectiveOperationException {
-    if (!type.isRecord()) {
-      throw new Malformed(type.getName() + " is no longer a record");
-    }
-    Map<String, byte[]> logged = new HashMap<>();
-    while (in.remaining() > 0) {
-      logged.put(in.readString(), in.readBytes());
-    }
-    RecordComponent[] components = type.getRecordComponents();
-    @Nullable Object[] values = new Object[components.length];
-    for (int i = 0; i < components.length; i++) {
-      if (!(logged.get(components[i].getName()) instanceof byte[] value)) {
-        throw new Malformed(
-            "the logged result of blocking work lacks %s.%s"
-                .formatted(type.getSimpleName(), components[i].getName()));
-      }
-      values[i] = decode(value, loader);
-    }
-    Constructor<?> canonical =
-        type.getDeclaredConstructor(
-            Stream.of(components).map(RecordComponent::getType).toArray(Class<?>[]::new));
-    canonical.trySetAccessible();
-    return canonical.newInstance(values);
   }
 }

@@ -168,6 +168,11 @@ final class GuardedTask {
     }
 
     @Override
+    public <T> CompletableFuture<T> newFuture() {
+      return context.newFuture();
+    }
+
+    @Override
     public String key() {
       return context.key();
     }

@@ -23,8 +23,8 @@ public record Job(long id, String path, List<Branch> branches) {
     DRAW,
     /** Posts what blocking work gave, which is new each time and may fail. */
     LOOK_UP,
-    /** Posts what blocking work gave, which never changes but cannot be logged. */
-    LOOK_UP_OBJECT,
+    /** Posts what blocking work gave, which is a sorted set. */
+    LOOK_UP_SORTED,
     /** Calls a task of another actor. */
     NEST,
     /** Posts to a multi-instance actor, whose ids hold in one region only. */
@@ -52,7 +52,7 @@ public record Job(long id, String path, List<Branch> branches) {
             case COLLECT, CHOOSE, DRAW, LOOK_UP, POOL -> List.of("", "a");
             case TWINS -> List.of("=", "a", "b");
             case MINT -> List.of("", "a", "b");
-            case LOOK_UP_OBJECT, RECOVER -> List.of("");
+            case LOOK_UP_SORTED, RECOVER -> List.of("");
             case NEST, NEST_IN_POOL -> List.of(".0", ".0a", ".1", ".1a", ".1b");
             case STRAY -> List.of("a");
             case GAMBLE -> List.of();

@@ -11,8 +11,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.random.RandomGenerator;
 
 /** The code of the tasks. It notes postings in the order that their answers come. */
@@ -67,10 +67,10 @@ final class JobRun {
               .blocking(() -> new Found(lookUp(outside)))
               .thenCompose(found -> post(step, it.wallet(), found))
               .thenCompose(count -> own(step + "a", count));
-      case LOOK_UP_OBJECT ->
+      case LOOK_UP_SORTED ->
           context
-              .<Object>blocking(() -> new AtomicReference<>(it.wallet()))
-              .thenCompose(found -> post(step, found.toString(), ""));
+              .blocking(() -> new TreeSet<>(List.of(it.wallet(), it.other())))
+              .thenCompose(found -> post(step, found.first(), ""));
       case NEST ->
           WalletRef.of(context, it.wallet()).work(nested(step, it)).thenAccept(made::addAll);
       case POOL -> pool(step).thenCompose(count -> own(step + "a", count));

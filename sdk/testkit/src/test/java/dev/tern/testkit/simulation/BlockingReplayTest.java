@@ -26,7 +26,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** A retry is told the very ending that its first run was told, or does the work again. */
+/** A retry is told the very ending that its first run was told. */
 final class BlockingReplayTest {
   /** Holds more than plain values, so that no log can. */
   private static final class Unreachable extends Rejected {
@@ -105,12 +105,12 @@ final class BlockingReplayTest {
   /** The first is more than a batch holds. The second is too large only once it is encoded. */
   @ParameterizedTest
   @CsvSource({"a, 62000000", "€, 3000000"})
-  void workWhoseResultIsTooLargeForTheLogIsDoneAgain(char letter, int length) {
+  void workWhoseResultIsTooLargeForTheLogIsNotDoneAgain(char letter, int length) {
     String statement = String.valueOf(letter).repeat(length);
     bank = () -> statement;
 
-    assertThat(heardByRetry(bank)).isEqualTo("ends in " + Integer.toHexString(letter));
-    assertThat(scenario.cluster.count(HostStats.Event.TASK_WORK_REDONE)).isPositive();
+    assertThat(heardByRetry(() -> "again")).isEqualTo("ends in " + Integer.toHexString(letter));
+    assertThat(scenario.cluster.count(HostStats.Event.TASK_WORK_REDONE)).isZero();
   }
 
   @Test

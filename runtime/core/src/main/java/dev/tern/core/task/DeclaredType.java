@@ -1,0 +1,93 @@
+package dev.tern.core.task;
+
+import dev.tern.api.spi.Malformed;
+import java.lang.invoke.MethodType;
+import java.lang.reflect.GenericArrayType;
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.Type;
+import java.lang.reflect.TypeVariable;
+import java.lang.reflect.WildcardType;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What this build declares for a part of a logged result, which another build may have written.
+ *
+ * @param arguments of a generic type, or the element of an array. Those left out are unknown.
+ */
+record DeclaredType(Class<?> raw, List<DeclaredType> arguments) {
+  static final DeclaredType UNKNOWN = new DeclaredType(Object.class, List.of());
+
+  /** Each holds every value of those before it. */
+  private static final List<Class<?>> WHOLE_NUMBERS =
+      List.of(Byte.class, Short.class, Integer.class, Long.class);
+
+  DeclaredType argument(int index) {
+    return index < arguments.size() ? arguments.get(index) : UNKNOWN;
+  }
+
+  /** The type of one of this record's components. */
+  DeclaredType resolve(Type type) {
+    return switch (type) {
+      case Class<?> it when it.isArray() -> arrayOf(resolve(it.componentType()));
+      case Class<?> it -> new DeclaredType(it, List.of());
+      case GenericArrayType it -> {
+        DeclaredType element = resolve(it.getGenericComponentType());
+        yield element.equals(UNKNOWN) ? UNKNOWN : arrayOf(element);
+      }
+      case ParameterizedType it ->
+          new DeclaredType(
+              (Class<?>) it.getRawType(),
+              Stream.of(it.getActualTypeArguments()).map(this::resolve).toList());
+      case WildcardType it -> resolve(it.getUpperBounds()[0]);
+      case TypeVariable<?> it when it.getGenericDeclaration().equals(raw) ->
+          argument(List.of(raw.getTypeParameters()).indexOf(it));
+      default -> UNKNOWN;
+    };
+  }
+
+  /** This type, for a value that is known to be of this record. */
+  DeclaredType narrowedTo(Class<?> record) {
+    if (record == raw) {
+      return this;
+    }
+    // A variant takes its type arguments from those that it gives its interface.
+    for (Type parent : record.getGenericInterfaces()) {
+      if (parent instanceof ParameterizedType it && it.getRawType().equals(raw)) {
+        List<Type> given = List.of(it.getActualTypeArguments());
+        return new DeclaredType(
+            record,
+            Stream.of(record.getTypeParameters())
+                .map(own -> given.contains(own) ? argument(given.indexOf(own)) : UNKNOWN)
+                .toList());
+      }
+    }
+    return new DeclaredType(record, List.of());
+  }
+
+  /** Widens a number if need be. Throws {@link Malformed} for any other value of another type. */
+  @Nullable Object fit(@Nullable Object value) {
+    Class<?> boxed = MethodType.methodType(raw).wrap().returnType();
+    if (value == null || boxed.isInstance(value)) {
+      return value;
+    }
+    int rank = WHOLE_NUMBERS.indexOf(value.getClass());
+    if (value instanceof Number it && rank >= 0 && rank < WHOLE_NUMBERS.indexOf(boxed)) {
+      if (boxed == Short.class) {
+        return it.shortValue();
+      }
+      return boxed == Integer.class ? (Number) it.intValue() : (Number) it.longValue();
+    }
+    if (value instanceof Float it && boxed == Double.class) {
+      return it.doubleValue();
+    }
+    throw new Malformed(
+        "the logged result of blocking work has a %s where this build needs a %s"
+            .formatted(value.getClass().getName(), raw.getName()));
+  }
+
+  private static DeclaredType arrayOf(DeclaredType element) {
+    return new DeclaredType(element.raw.arrayType(), List.of(element));
+  }
+}
