@@ -16,9 +16,9 @@ record BackedUpState(
   static final int UNKNOWN_AGE = -1;
 
   /** Within a generation, an actor is first handed over and only then resident. */
-  private static final Comparator<BackedUpState> BY_MOVES =
-      Comparator.<BackedUpState>comparingLong(it -> it.sighting().location().generation())
-          .thenComparing(it -> it.sighting().kind());
+  static final Comparator<LocationReport> BY_MOVES =
+      Comparator.<LocationReport>comparingLong(it -> it.location().generation())
+          .thenComparing(LocationReport::kind);
 
   /** An accepted loss has taken versions back. Of two that are level, stopped disks have more. */
   private static final Comparator<BackedUpState> BY_CONTENTS =
@@ -38,7 +38,7 @@ record BackedUpState(
 
   boolean isLaterThan(BackedUpState other) {
     boolean ranked = rank != UNKNOWN_AGE && other.rank != UNKNOWN_AGE;
-    return BY_MOVES
+    return Comparator.comparing(BackedUpState::sighting, BY_MOVES)
             .thenComparingInt(it -> ranked ? it.rank : 0)
             .thenComparing(BY_CONTENTS)
             .compare(this, other)

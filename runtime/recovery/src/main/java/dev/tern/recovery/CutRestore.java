@@ -2,7 +2,6 @@ package dev.tern.recovery;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tern.core.ActorId;
 import dev.tern.core.Check;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.directory.Topology.Region;
@@ -82,9 +81,9 @@ final class CutRestore {
 
   private CompletableFuture<Void> load(int shard) {
     CutShard cut = new CutShard(manifest, source.folder().readStored(manifest, shard));
-    List<ActorId> erased = cut.erase(erasures, shard, heir.id());
+    List<String> erased = cut.erase(erasures, shard, heir.id());
     return ShardSweep.together(manifest.regions(), it -> load(shard, it, cut.toLoadIn(it)))
-        .thenRun(() -> erased.forEach(it -> progress.accept(Erasures.report(it))));
+        .thenRun(() -> erased.forEach(progress));
   }
 
   /** A shard with no rows has its epoch raised all the same. */
@@ -150,6 +149,7 @@ final class CutRestore {
       Region unused = latest.regions().get(regions.size());
       regions.add(withNoMachines(unused.with(Standing.LEFT, heir.id())));
     }
+    regions = new ArrayList<>(erasures.withBirthplacesRetired(regions, heir.id()));
     for (Region extra : latest.ancestry().waiting()) {
       if (!manifest.regionNames().contains(extra.name())) {
         regions.add(

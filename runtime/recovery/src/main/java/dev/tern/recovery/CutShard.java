@@ -6,6 +6,7 @@ import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
 import dev.tern.core.data.Erasure;
 import dev.tern.core.directory.Location;
+import dev.tern.core.effects.OwedEffects;
 import dev.tern.core.ownership.OwnershipHeader;
 import dev.tern.core.ownership.OwnershipHeader.Standing;
 import dev.tern.core.recovery.LocationReport;
@@ -15,8 +16,10 @@ import dev.tern.core.state.LiveState;
 import dev.tern.core.state.StoredState;
 import dev.tern.core.store.Store;
 import dev.tern.core.store.StoredShard;
+import dev.tern.core.task.TaskMark;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -60,42 +63,56 @@ final class CutShard {
             .toList());
   }
 
-  /** Leaves nothing but a mark of those that were erased after the backup, and returns them. */
-  List<ActorId> erase(Erasures erasures, int shard, int heir) {
-    List<ActorId> erased = new ArrayList<>();
+  /** Leaves only a mark of those that were erased after the backup. Returns lines that say so. */
+  List<String> erase(Erasures erasures, int shard, int heir) {
+    List<String> lines = new ArrayList<>();
     for (ActorId actor : erasures.actorsIn(shard)) {
       Set<Erasure> recorded =
           valuesOf(StoreKeys.erasure(actor)).map(Erasure::read).collect(Collectors.toSet());
       if (erasures.after(actor, recorded).orElse(null) instanceof Erasure erasure) {
+        Stream<TaskMark> tasks =
+            rowsByRegion.values().stream().flatMap(it -> ShardBackup.unfinishedTasks(it, actor));
+        lines.addAll(Erasures.report(actor, tasks));
         erase(erasure, heir);
-        erased.add(actor);
       }
     }
-    return erased;
+    return lines;
   }
 
-  /** As if it had moved to the heir, and been erased there. Its data reaches no new disk. */
+  /** As if it had moved to the heir, and been erased there. Its state reaches no new disk. */
   private void erase(Erasure erasure, int heir) {
-    byte[] home = StoreKeys.image(StoreKeys.Role.HOME, erasure.actor());
+    ActorId actor = erasure.actor();
+    byte[] home = StoreKeys.image(StoreKeys.Role.HOME, actor);
+    List<Store.Entry> homes = valuesOf(home).map(it -> new Store.Entry(home, it)).toList();
     long generation =
-        valuesOf(home)
-            .map(it -> LocationReport.ofHome(new Store.Entry(home, it)))
-            .mapToLong(it -> it.location().generation())
+        homes.stream()
+            .mapToLong(it -> LocationReport.ofHome(it).location().generation())
             .max()
             .orElse(1);
+    OwedEffects owed =
+        homes.stream()
+            .filter(it -> LocationReport.ofHome(it).holdsState())
+            .max(Comparator.comparing(LocationReport::ofHome, BackedUpState.BY_MOVES))
+            .map(it -> OwnershipHeader.owedIn(StoredState.load(it.value()).header()))
+            .orElse(OwedEffects.NONE)
+            .toOthersThan(actor);
     Location at = new Location(heir, generation + 1);
     Store.Entry record = Erasures.rowOf(erasure);
     rowsByRegion.forEach(
         (region, rows) -> {
-          StoreKeys.allOf(erasure.actor())
+          StoreKeys.allOf(actor)
               .forEach(prefix -> rows.subMap(prefix, StoreKeys.beyond(prefix)).clear());
-          OwnershipHeader header =
-              new OwnershipHeader(region == heir ? Standing.RESIDENT : Standing.POINTER, at);
+          byte[] header =
+              new OwnershipHeader(region == heir ? Standing.RESIDENT : Standing.POINTER, at)
+                  .bare(erasure.version(), owed);
           byte[] state = region == heir ? LiveState.deletedState() : StoredState.NO_BYTES;
           Output value = new Output();
-          var _ = StoredState.ABSENT.next(header.bare(erasure.version()), state, null, value);
+          var _ = StoredState.ABSENT.next(header, state, null, value);
           rows.put(home, value.toBytes());
           rows.put(record.key(), record.value());
+          if (region == heir && !owed.isEmpty()) {
+            rows.put(StoreKeys.mail(actor), StoredState.NO_BYTES);
+          }
         });
   }
 

@@ -2,22 +2,31 @@ package dev.tern.recovery;
 
 import dev.tern.core.ActorId;
 import dev.tern.core.data.Erasure;
+import dev.tern.core.directory.Topology;
+import dev.tern.core.directory.Topology.Region;
 import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.store.Store;
+import dev.tern.core.task.TaskMark;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** The erasures that a restore has heard of. */
 final class Erasures {
   private final Map<Integer, Map<ActorId, Set<Erasure>>> byShard = new HashMap<>();
   private final Set<ActorId> knownToSurvivors = new HashSet<>();
+  private int lastBirthRegion;
 
   void add(Erasure erasure) {
+    lastBirthRegion = Math.max(lastBirthRegion, erasure.actor().birthRegion());
     byShard
         .computeIfAbsent(erasure.actor().shard(), _ -> new LinkedHashMap<>())
         .computeIfAbsent(erasure.actor(), _ -> new LinkedHashSet<>())
@@ -51,7 +60,28 @@ final class Erasures {
     return new Store.Entry(StoreKeys.erasure(erasure.actor()), erasure.toBytes());
   }
 
-  static String report(ActorId actor) {
-    return "'%s' was erased after its backup, and stays deleted.".formatted(actor.key());
+  /** Names an actor for the operator, and each of its tasks that is dropped with it. */
+  static List<String> report(ActorId actor, Stream<TaskMark> unfinished) {
+    String erased = "'%s' was erased after its backup, and stays deleted.".formatted(actor.key());
+    Stream<String> tasks =
+        unfinished
+            .map(
+                it ->
+                    "The task that '%s' began at %s is dropped with it, and may be half done; check by hand the actors that it updates."
+                        .formatted(actor.key(), Instant.ofEpochMilli(it.beganWallMs())))
+            .distinct();
+    return Stream.concat(Stream.of(erased), tasks).toList();
+  }
+
+  /**
+   * Some regions, followed by an entry for each further id that an erased key names. A region that
+   * got such an id would find no mark, and create the actor.
+   */
+  List<Region> withBirthplacesRetired(List<Region> regions, int heir) {
+    List<Region> all = new ArrayList<>(regions);
+    for (int id = all.size() + 1; id <= lastBirthRegion; id++) {
+      all.add(new Region(id, "former-" + id, Topology.Standing.LEFT, heir, List.of()));
+    }
+    return List.copyOf(all);
   }
 }

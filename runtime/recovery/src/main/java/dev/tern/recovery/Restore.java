@@ -241,9 +241,11 @@ public final class Restore {
             envoy.loop().random().nextLong(),
             given.stream().map(it -> it.manifest().id()).toList(),
             origin);
+    List<Topology.Region> regions =
+        LostRegions.advance(joined, it -> it.restoredBy(attempt, taker.id()));
     return new Topology(
         version,
-        LostRegions.advance(joined, it -> it.restoredBy(attempt, taker.id())),
+        topology.awaitsDirectory() ? erasures.withBirthplacesRetired(regions, taker.id()) : regions,
         schemas,
         joined.ancestry().withFamily(family).withFloorAtLeast(floor));
   }

@@ -13,6 +13,7 @@ import dev.tern.core.data.ActorRow;
 import dev.tern.core.data.Erasure;
 import dev.tern.core.directory.Location;
 import dev.tern.core.directory.Topology;
+import dev.tern.core.effects.OwedEffects;
 import dev.tern.core.host.RemainsSearch;
 import dev.tern.core.link.ShardMessage;
 import dev.tern.core.ownership.OwnershipHeader;
@@ -193,6 +194,23 @@ final class ShardBackup {
 
   boolean hasUnfinishedTasks() {
     return under(StoreKeys.outboxes()).anyMatch(it -> StoreKeys.isTaskMark(it.key()));
+  }
+
+  Stream<TaskMark> unfinishedTasks(ActorId actor) {
+    return unfinishedTasks(rows, actor);
+  }
+
+  /** Those that follow the actor, and those that began at its copy here. */
+  static Stream<TaskMark> unfinishedTasks(NavigableMap<byte[], byte[]> rows, ActorId actor) {
+    return Stream.of(StoreKeys.Role.HOME, StoreKeys.Role.TASKS)
+        .map(role -> StoreKeys.outbox(role, actor))
+        .flatMap(prefix -> entries(rows.subMap(prefix, StoreKeys.beyond(prefix))))
+        .filter(it -> StoreKeys.isTaskMark(it.key()))
+        .map(it -> TaskMark.of(it.value()));
+  }
+
+  OwedEffects owedBy(ActorId held) {
+    return OwnershipHeader.owedIn(image(held).header());
   }
 
   boolean anyHasAffairs() {

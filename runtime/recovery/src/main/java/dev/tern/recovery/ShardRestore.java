@@ -7,6 +7,7 @@ import dev.tern.core.copy.StoppedCopy;
 import dev.tern.core.data.Erasure;
 import dev.tern.core.directory.Location;
 import dev.tern.core.directory.Topology;
+import dev.tern.core.effects.OwedEffects;
 import dev.tern.core.link.ShardMessage;
 import dev.tern.core.ownership.OwnershipHeader;
 import dev.tern.core.recovery.LocationReport;
@@ -321,17 +322,9 @@ final class ShardRestore {
         publish(actor, dossier, at);
       }
       case RestoreDecision.Stranded(Location lastKnown)
-          when erasureAfter(actor, dossier, erasures) instanceof Erasure erasure -> {
-        Location at = lastKnown.restoredIn(heir.region.id(), topology.era());
-        byte[] header =
-            new OwnershipHeader(OwnershipHeader.Standing.MOVING, at).bare(erasure.version());
-        record(erasure);
-        heir.actors.add(
-            new ShardMessage.Handover(
-                actor, 0, header, LiveState.deletedState(), List.of(), List.of()));
-        progress.accept(Erasures.report(actor));
-        publish(actor, dossier, at);
-      }
+          when erasureAfter(actor, dossier, erasures) instanceof Erasure erasure ->
+          leaveMark(
+              erasure, dossier, lastKnown.restoredIn(heir.region.id(), topology.era()), trades);
       case RestoreDecision.Stranded(Location lastKnown)
           when dossier.saved instanceof BackedUpState saved -> {
         Witness home = homeFor(saved);
@@ -371,6 +364,28 @@ final class ShardRestore {
             ? saved.snapshot().erasuresOf(actor)
             : Set.of();
     return erasures.after(actor, recorded).orElse(null);
+  }
+
+  private void leaveMark(Erasure erasure, Dossier dossier, Location at, TradeLedger trades) {
+    ActorId actor = erasure.actor();
+    ShardBackup from = dossier.saved instanceof BackedUpState it ? it.snapshot() : null;
+    OwedEffects owed =
+        (from == null ? OwedEffects.NONE : from.owedBy(actor))
+            .plus(
+                trades.inOrder(actor).stream()
+                    .filter(it -> trades.isAwaitedFrom(actor, it))
+                    .toList())
+            .toOthersThan(actor);
+    byte[] header =
+        new OwnershipHeader(OwnershipHeader.Standing.MOVING, at).bare(erasure.version(), owed);
+    record(erasure);
+    heir.actors.add(
+        new ShardMessage.Handover(
+            actor, 0, header, LiveState.deletedState(), List.of(), List.of()));
+    Erasures.report(actor, from == null ? Stream.empty() : from.unfinishedTasks(actor))
+        .forEach(progress);
+    // In a new cluster, any region may have got the id that a minted key names.
+    survivors.forEach(it -> it.pointers.add(new ShardMessage.Moved(actor, at)));
   }
 
   private void revive(BackedUpState saved, Witness home, Location at, TradeLedger trades) {

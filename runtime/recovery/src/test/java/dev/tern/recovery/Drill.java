@@ -154,6 +154,14 @@ final class Drill {
     return List.copyOf(regions.keySet());
   }
 
+  /** Restarts every node on a build of other actors. */
+  void deploy(ActorType<?>... types) {
+    cluster.deployUnchecked(new Catalog(List.of(types)));
+    cluster.nodes().forEach(SimNode::crash);
+    cluster.nodes().forEach(SimNode::start);
+    world.runForMs(10_000);
+  }
+
   /** Starts a new incarnation of a region, on new machines. */
   void rejoin(String region) {
     SimRegion fresh = adopt(cluster.start(shape(region), OTHER_PORT));

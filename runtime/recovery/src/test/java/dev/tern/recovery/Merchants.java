@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
-import dev.tern.core.schema.Catalog;
-import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.trades.Merchant;
 import dev.tern.testkit.trades.Merchant.Leg;
 import dev.tern.testkit.trades.MerchantRef;
@@ -18,10 +16,7 @@ import java.util.stream.Stream;
 /** Merchants in a drill's cluster, which are called through one region. */
 record Merchants(Drill drill, String via) {
   static Merchants open(Drill drill) {
-    drill.cluster.deployUnchecked(new Catalog(List.of(MerchantType.INSTANCE)));
-    drill.cluster.nodes().forEach(SimNode::crash);
-    drill.cluster.nodes().forEach(SimNode::start);
-    drill.world.runForMs(10_000);
+    drill.deploy(MerchantType.INSTANCE);
     return new Merchants(drill, drill.regionNames().getFirst());
   }
 

@@ -6,10 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.CallId;
-import dev.tern.core.schema.Catalog;
 import dev.tern.core.shard.HostStats;
 import dev.tern.core.shard.TaskKeyStamp;
-import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.economy.CoinJarRef;
 import dev.tern.testkit.economy.CoinJarType;
 import dev.tern.testkit.trades.Merchant;
@@ -35,11 +33,7 @@ final class SurvivingTaskTest {
 
   @BeforeEach
   void placeJars() {
-    drill.cluster.deployUnchecked(
-        new Catalog(List.of(CoinJarType.INSTANCE, MerchantType.INSTANCE)));
-    drill.cluster.nodes().forEach(SimNode::crash);
-    drill.cluster.nodes().forEach(SimNode::start);
-    drill.world.runForMs(10_000);
+    drill.deploy(CoinJarType.INSTANCE, MerchantType.INSTANCE);
     drill.call("east", CoinJarRef.Requests.note("ana", 0).withMoveHere());
     drill.call("south", CoinJarRef.Requests.note("bo", 0).withMoveHere());
     drill.call("south", CoinJarRef.Requests.note("cy", 0).withMoveHere());

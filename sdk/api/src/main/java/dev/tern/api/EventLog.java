@@ -49,19 +49,23 @@ public final class EventLog<E> {
 
   /**
    * Adds an event, and returns its number. Call this in an update. Numbers count from 1, and leap
-   * after a restore or a promotion, so that none is used twice.
+   * after a restore, a promotion or a clearing, so that none is used twice.
    */
   public long publish(Context context, E event) {
     if (context instanceof EventFloor it && last < it.eventFloor()) {
       leaps.put(last, it.eventFloor());
-      last = lastAbove(it.eventFloor());
+      last = afterLeap(last, it.eventFloor());
     }
     // One more is kept for its stamp, by which a follower that has missed nothing knows its place.
     if (entries.size() > capacity) {
       entries.removeFirst();
     }
     entries.addLast(new Entry<>(context.now().toEpochMilli(), Objects.requireNonNull(event)));
-    return ++last;
+    last++;
+    if (context instanceof EventFloor it) {
+      it.published(last);
+    }
+    return last;
   }
 
   /**
@@ -89,14 +93,14 @@ public final class EventLog<E> {
   }
 
   /** The events that are kept leap too, so that the numbers of a log are always consecutive. */
-  private long lastAbove(long floor) {
-    return floor + capacity + 1;
+  private long afterLeap(long from, long floor) {
+    return floor + Math.min(from, capacity + 1L);
   }
 
   private long renumbered(long number) {
     for (Map.Entry<Long, Long> leap : leaps.entrySet()) {
       if (number <= leap.getKey()) {
-        number += lastAbove(leap.getValue()) - leap.getKey();
+        number += afterLeap(leap.getKey(), leap.getValue()) - leap.getKey();
       } else if (number < leap.getValue()) {
         throw new Rejected(WENT_BACK);
       }

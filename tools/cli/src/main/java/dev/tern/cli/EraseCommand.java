@@ -32,6 +32,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
@@ -58,6 +59,15 @@ final class EraseCommand implements Callable<Integer> {
 
   @Mixin ErasuresOption erasures;
 
+  // Lets an operator erase where no list can be reached; the gain has no figure. Off, since a
+  // restore
+  // would bring the actors back. Give it if there is no backup. See journal/erasure.md.
+  @Option(
+      names = "--without-backups",
+      description =
+          "Go on though no list is named. Until the next backup, a restore into a new cluster would bring the actors back.")
+  boolean withoutBackups;
+
   @Option(
       names = "--wait",
       paramLabel = "SECONDS",
@@ -73,6 +83,11 @@ final class EraseCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws InterruptedException {
+    if (listFolder().isEmpty() && !withoutBackups) {
+      throw new ParameterException(
+          command.commandLine(),
+          "A restore would bring the actors back, unless they are in the list beside the backups. Nothing was erased. Name that folder with --backups. If there is no backup, give --without-backups.");
+    }
     // A folder that cannot be read erases nothing. It is listed again after the wait.
     var _ = backupFolders("Nothing was erased.");
     try (StateRequests requests = new StateRequests(where, authority, Duration.ofMinutes(1))) {

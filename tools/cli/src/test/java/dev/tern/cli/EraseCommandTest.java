@@ -9,6 +9,7 @@ import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
 import dev.tern.core.data.ActorRow;
 import dev.tern.core.data.Erasure;
+import dev.tern.recovery.ErasureList;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -17,14 +18,37 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 final class EraseCommandTest {
   private static final ActorId ANA = ActorId.of(1, "ana");
 
+  private final StringWriter said = new StringWriter();
+  private final AtomicInteger steps = new AtomicInteger();
+  @TempDir Path backups;
+
   @Test
-  void aBackupThatBeginsWhileItWaitsIsNamed(@TempDir Path backups) throws IOException {
+  void aBackupThatBeginsWhileItWaitsIsNamed() throws IOException {
+    assertThat(erase("--backups", backups.toString())).isZero();
+
+    assertThat(said.toString()).contains("is erased", "meanwhile may hold the data");
+    assertThat(new ErasureList(backups, 1).read(_ -> {})).map(Erasure::actor).containsExactly(ANA);
+  }
+
+  @Test
+  void itErasesNothingWithoutAListUnlessToldTo() throws IOException {
+    assertThat(erase()).isEqualTo(2);
+    assertThat(said.toString()).contains("--backups", "Nothing was erased");
+    assertThat(steps).hasValue(0);
+
+    assertThat(erase("--without-backups")).isZero();
+    assertThat(steps).hasValue(1);
+  }
+
+  private int erase(String... options) throws IOException {
     HttpServer node =
         HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     node.createContext(
@@ -33,23 +57,22 @@ final class EraseCommandTest {
     node.createContext(
         "/v1/admin/erasures",
         it -> {
+          steps.incrementAndGet();
           Files.createDirectory(backups.resolve("meanwhile"));
           String record = HexFormat.of().formatHex(new Erasure(ANA, 1, 2).toBytes());
           answer(it, "{\"done\":true,\"record\":\"%s\"}".formatted(record).getBytes(UTF_8));
         });
     node.start();
-    StringWriter said = new StringWriter();
     String url = "http://127.0.0.1:" + node.getAddress().getPort();
-
+    Stream<String> command = Stream.of("erase", "Player/ana", "--url", url);
     try {
-      Main.commandLine()
+      return Main.commandLine()
           .setOut(new PrintWriter(said))
-          .execute("erase", "Player/ana", "--url", url, "--backups", backups.toString());
+          .setErr(new PrintWriter(said))
+          .execute(Stream.concat(command, Stream.of(options)).toArray(String[]::new));
     } finally {
       node.stop(0);
     }
-
-    assertThat(said.toString()).contains("is erased", "meanwhile may hold the data");
   }
 
   private static void answer(HttpExchange exchange, byte[] body) throws IOException {

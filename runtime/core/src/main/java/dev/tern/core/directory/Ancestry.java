@@ -21,7 +21,16 @@ public record Ancestry(
   /** Leaves room for any count of updates, and JavaScript still holds a version exactly. */
   private static final long LATEST_MICROS = 1L << 52;
 
-  private static final long LEAST_RISE = 1L << 28;
+  /** Allows for a clock that is a few minutes slow. */
+  private static final long HEADROOM = 1L << 28;
+
+  /** A leap adds up to two million to a floor. */
+  private static final long LEAST_RISE = 1L << 22;
+
+  /** Rewinds in quick succession put a floor this far ahead only if there are 16 of them. */
+  private static final long MOST_AHEAD = 16 * LEAST_RISE;
+
+  private static final long SPREAD = 1L << 32;
 
   public Ancestry withFamily(long next) {
     return new Ancestry(next, backup, promotions, floor, waiting);
@@ -43,9 +52,16 @@ public record Ancestry(
     return new Ancestry(family, backup, promotions, Math.max(floor, least), waiting);
   }
 
-  /** It follows the time in microseconds, so that two restores of one backup differ. */
+  /**
+   * It follows the time in microseconds and does not outrun it, so that restores which know nothing
+   * of each other differ. If some clock is wrong it rises far, and by a part of the time.
+   */
   public Ancestry withFloorRaised(long wallMs) {
-    return withFloorAtLeast(Math.max(floor, Math.min(1000 * wallMs, LATEST_MICROS)) + LEAST_RISE);
+    long byClock = Math.min(1000 * wallMs, LATEST_MICROS) + HEADROOM;
+    return withFloorAtLeast(
+        floor - byClock <= MOST_AHEAD
+            ? Math.max(byClock, floor + LEAST_RISE)
+            : floor + HEADROOM + Math.floorMod(1000 * wallMs, SPREAD));
   }
 
   static Ancestry read(Input in) {

@@ -63,9 +63,6 @@ public final class ActorEffects {
     /** Makes these bytes the running state. */
     void resetLive(byte[] state, long version);
 
-    /** Has its next events numbered above all that its followers may have had. */
-    void eventsWentBack();
-
     /** Runs the calls that wait. */
     void runQueued();
 
@@ -224,7 +221,6 @@ public final class ActorEffects {
         case Effect.Clearing _ -> {
           timers.clear();
           agenda.clear();
-          seat.eventsWentBack();
         }
       }
     }

@@ -178,6 +178,28 @@ final class LetterChannel {
     return false;
   }
 
+  LetterChannel withoutFallbacksTo(ActorId actor) {
+    LetterChannel copy = new LetterChannel(to);
+    letters.forEach(it -> copy.add(it.number, withoutFallbackTo(actor, it.letter), stampMs));
+    copy.lastNumber = lastNumber;
+    copy.stampMs = stampMs;
+    copy.doubtfulThrough = doubtfulThrough;
+    return copy;
+  }
+
+  /** A deleted actor rejects its own, so the one after that takes its place. */
+  private static Send withoutFallbackTo(ActorId actor, Send letter) {
+    Send next = letter.otherwise() instanceof Send it ? withoutFallbackTo(actor, it) : null;
+    Send otherwise = next != null && next.to().equals(actor) ? next.otherwise() : next;
+    return new Send(
+        letter.to(),
+        letter.method(),
+        letter.arguments(),
+        otherwise,
+        letter.player(),
+        letter.doubt());
+  }
+
   private Numbered takeOldest() {
     Numbered oldest = letters.remove();
     weightBytes -= oldest.letter.weightBytes();

@@ -7,7 +7,6 @@ import dev.tern.core.ActorId;
 import dev.tern.core.state.Effect.Reminder;
 import dev.tern.core.state.Effect.Send;
 import dev.tern.core.state.StoredState;
-import dev.tern.core.trade.StoredTrades;
 import java.nio.charset.StandardCharsets;
 import java.util.Collection;
 import java.util.List;
@@ -24,11 +23,7 @@ public final class StoredLeases {
 
   /** Takes them out of what {@link ActorEffects#writeHeader} wrote. */
   public static byte[] in(Input header, boolean hasTrades) {
-    if (hasTrades) {
-      var _ = StoredTrades.read(header);
-    }
-    header.readVarLong();
-    var _ = header.readList(LetterChannel::read);
+    var _ = OwedEffects.read(header, hasTrades);
     var _ = header.readList(DeadLetter::read);
     new SenderPositions().read(header);
     header.readVarLong();

@@ -72,8 +72,8 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
   private @Nullable ActorRepairs repairs;
   private long version;
 
-  /** Those that are its own, or came with it. The cluster's may be higher. */
-  private NumberFloors ownFloors = NumberFloors.NONE;
+  /** Read them through {@link #floors()}, since the cluster's may be higher. */
+  private final NumberFloors ownFloors = new NumberFloors();
 
   /** Until when the store may hold named outcomes, which a handover must then take along. */
   private long memoriesUntilS;
@@ -114,13 +114,15 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
     if ((parts & HAS_AFFAIRS) != 0) {
       openAffairs().readHeader(in, (parts & HAS_TRADES) != 0);
     }
-    ownFloors = (parts & HAS_FLOORS) == 0 ? NumberFloors.NONE : NumberFloors.read(in);
+    if ((parts & HAS_FLOORS) != 0) {
+      ownFloors.read(in);
+    }
     clientTable.readHeader(in, shiftS);
   }
 
   void writeHeader(Output out) {
     // A region that is handed the actor may not have heard of the cluster's floor.
-    boolean hasFloors = floors().events() > (home.houses(this) ? clusterFloor() : 0);
+    boolean hasFloors = floors().exceed(home.houses(this) ? clusterFloor() : 0);
     out.writeVarLong(version).writeVarLong(memoriesUntilS);
     out.writeByte(
         (sequencer == null ? 0 : HAS_SEQUENCER)
@@ -142,17 +144,13 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
     return floors().versionAfter(version);
   }
 
-  /** For when the running state is replaced by one that does not follow from it. */
-  @Override
-  public void eventsWentBack() {
-    ownFloors = floors().withEventsTakenBack(shard.host().regionClock().nowMs());
-    if (live != null) {
-      live.setFloors(floors());
-    }
+  /** Call it before the running state is replaced by one that does not follow from it. */
+  void eventsWentBack() {
+    var _ = ownFloors.takeEventsBack();
   }
 
   private NumberFloors floors() {
-    return ownFloors.atLeast(clusterFloor());
+    return ownFloors.raiseTo(clusterFloor());
   }
 
   private long clusterFloor() {

@@ -5,11 +5,14 @@ import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
 import dev.tern.core.data.ActorRow;
 import dev.tern.core.directory.Location;
+import dev.tern.core.effects.OwedEffects;
 import dev.tern.core.effects.StoredLeases;
 import dev.tern.core.sequencer.SequencerHeader;
 import dev.tern.core.state.LiveState;
 import dev.tern.core.state.StoredState;
 import dev.tern.core.trade.StoredTrades;
+import java.util.Optional;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,19 +43,21 @@ public record OwnershipHeader(Standing standing, Location location) {
     return out.writeRaw(in.readRaw(in.remaining())).toBytes();
   }
 
-  /** This header whole, for a pointer or for an actor that has nothing but a version. */
-  public byte[] bare(long version) {
+  /** This header whole, for a pointer or for an actor that has a version and nothing of its own. */
+  public byte[] bare(long version, OwedEffects owed) {
     Output out = write(new Output());
     if (standing == Standing.POINTER) {
       return out.toBytes();
     }
-    // No memories, no further parts, no annex and no clients.
-    return out.writeVarLong(version)
-        .writeVarLong(0)
-        .writeByte(0)
-        .writeByte(0)
-        .writeVarLong(0)
-        .toBytes();
+    // No memories.
+    out.writeVarLong(version).writeVarLong(0);
+    if (owed.isEmpty()) {
+      out.writeByte(0);
+    } else {
+      owed.write(out.writeByte(OwnedActor.HAS_AFFAIRS | OwnedActor.HAS_TRADES));
+    }
+    // No annex and no clients.
+    return out.writeByte(0).writeVarLong(0).toBytes();
   }
 
   /** The version of a stored actor, with which the resident's part begins. */
@@ -91,9 +96,18 @@ public record OwnershipHeader(Standing standing, Location location) {
 
   /** The {@link ActorRow#leases} in the header of a stored actor. */
   public static byte[] leasesIn(byte[] header) {
-    if (!StoredLeases.mayBeIn(header)) {
-      return StoredState.NO_BYTES;
-    }
+    return StoredLeases.mayBeIn(header)
+        ? effectsIn(header, StoredLeases::in).orElse(StoredState.NO_BYTES)
+        : StoredState.NO_BYTES;
+  }
+
+  /** Given the header of a stored actor. */
+  public static OwedEffects owedIn(byte[] header) {
+    return effectsIn(header, OwedEffects::read).orElse(OwedEffects.NONE);
+  }
+
+  /** The reader is also told whether they begin with trades. */
+  private static <T> Optional<T> effectsIn(byte[] header, BiFunction<Input, Boolean, T> reader) {
     Input in = new Input(header);
     read(in);
     in.readVarLong();
@@ -102,8 +116,8 @@ public record OwnershipHeader(Standing standing, Location location) {
       SequencerHeader.skip(in);
     }
     return (parts & OwnedActor.HAS_AFFAIRS) == 0
-        ? StoredState.NO_BYTES
-        : StoredLeases.in(in, (parts & OwnedActor.HAS_TRADES) != 0);
+        ? Optional.empty()
+        : Optional.of(reader.apply(in, (parts & OwnedActor.HAS_TRADES) != 0));
   }
 
   /** Whether a stored actor has ever had a letter, a reminder or a timer. */

@@ -102,7 +102,7 @@ public final class LiveState {
 
   /** Only an actor's owner calls this, and before the first update, so that a redo agrees. */
   public void setFloors(NumberFloors floors) {
-    context.floors = floors;
+    context.setFloors(floors);
   }
 
   /** Stops sharing the scratch buffer, so that this object can be lent to another thread. */
@@ -259,6 +259,7 @@ public final class LiveState {
     if (toRepeat(answer) instanceof byte[] outcome) {
       sinceCheckpoint.add(update, outcome);
     }
+    raiseFloorIfCleared(answer);
     return answer;
   }
 
@@ -271,6 +272,7 @@ public final class LiveState {
     if (toRepeat(answer) instanceof byte[] outcome) {
       sinceCheckpoint.add(source, index, outcome);
     }
+    raiseFloorIfCleared(answer);
     return answer;
   }
 
@@ -334,6 +336,14 @@ public final class LiveState {
         diverged = true;
         reloadFailed = true;
       }
+    }
+  }
+
+  /** The actor's next life uses no event number again. No redo may go back past that. */
+  private void raiseFloorIfCleared(Answer answer) {
+    if (answer instanceof Answer.Confirmed && context.clears() && isOwner()) {
+      fixCheckpoint();
+      context.takeEventsBack();
     }
   }
 
@@ -480,7 +490,7 @@ public final class LiveState {
   }
 
   private long nextVersion() {
-    return context.floors.versionAfter(version);
+    return context.versionAfter(version);
   }
 
   private void undo() {

@@ -2,44 +2,72 @@ package dev.tern.core.state;
 
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
-import dev.tern.core.Check;
 import dev.tern.core.VersionLeaps;
 
 /**
  * What an actor's next version and next event number must lie above, since lower ones may have been
- * given to a history that was taken back. Floors are times in microseconds, so that they rise even
- * when all knowledge of the last one is lost. journal/number-floors.md has the argument.
+ * given to a history that was taken back. They only rise. journal/number-floors.md has the
+ * argument.
+ *
+ * <p>An owner shares this with its running state, which a sequencer may lend to another thread.
  */
-public record NumberFloors(long versions, long events) {
-  public static final NumberFloors NONE = new NumberFloors(0, 0);
+public final class NumberFloors {
+  /** No log counts so far without a leap, and every floor of a cluster is far higher. */
+  private static final long BEYOND_COUNTING = 1L << 40;
 
-  /** Well under the step of a cluster's floor, so that the next of those is above this too. */
-  private static final long EVENT_STEP = 1L << 24;
+  private long versions;
+  private volatile long events;
 
-  public NumberFloors {
-    Check.that(events >= versions, "whatever takes versions back takes events back too");
+  /** Of the numbers that are beyond counting. Its update may have been undone. */
+  private volatile long highestEvent;
+
+  /** The version that an update gives an actor, under a floor. */
+  static long versionAfter(long version, long floor) {
+    return 1 + (version >= floor ? version : VersionLeaps.leap(version, floor));
   }
 
-  /** The version that an update gives an actor which is at this one. */
   public long versionAfter(long version) {
-    return 1 + (version >= versions ? version : VersionLeaps.leap(version, versions));
+    return versionAfter(version, versions);
   }
 
-  public NumberFloors atLeast(long floor) {
-    return floor <= versions ? this : new NumberFloors(floor, Math.max(events, floor));
+  long versions() {
+    return versions;
   }
 
-  /** For a state that is replaced while its version goes on. */
-  public NumberFloors withEventsTakenBack(long wallMs) {
-    return new NumberFloors(versions, Math.max(events, 1000 * wallMs) + EVENT_STEP);
+  long events() {
+    return Math.max(versions, events);
   }
 
-  public static NumberFloors read(Input in) {
-    long versions = in.readVarLong();
-    return new NumberFloors(versions, versions + in.readVarLong());
+  public NumberFloors raiseTo(long floorOfCluster) {
+    versions = Math.max(versions, floorOfCluster);
+    return this;
+  }
+
+  /** Whether a cluster's floor cannot stand for these. */
+  public boolean exceed(long floorOfCluster) {
+    return Math.max(events(), highestEvent) > floorOfCluster;
+  }
+
+  void published(long event) {
+    if (event > BEYOND_COUNTING && event > highestEvent) {
+      highestEvent = event;
+    }
+  }
+
+  /** For a state that is replaced while its version goes on. Returns a floor above its events. */
+  public long takeEventsBack() {
+    long above = Math.max(highestEvent, BEYOND_COUNTING) + 1;
+    events = above;
+    return above;
+  }
+
+  public void read(Input in) {
+    versions = in.readVarLong();
+    events = in.readVarLong();
+    highestEvent = in.readVarLong();
   }
 
   public void write(Output out) {
-    out.writeVarLong(versions).writeVarLong(events - versions);
+    out.writeVarLong(versions).writeVarLong(events).writeVarLong(highestEvent);
   }
 }

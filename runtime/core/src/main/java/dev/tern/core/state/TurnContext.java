@@ -44,7 +44,13 @@ final class TurnContext implements UpdateContext, EventFloor {
   /** A query has no id to tell it from the next, and is never run again. */
   @Nullable RandomGenerator chanceOfQueries;
 
-  NumberFloors floors = NumberFloors.NONE;
+  /** Null except at an owner. */
+  private @Nullable NumberFloors floors;
+
+  /** These two stand still between checkpoints, so that a redo agrees. */
+  private long versionFloor;
+
+  private long eventFloor;
 
   TurnContext(ActorId id, long secret) {
     this.id = id;
@@ -107,9 +113,33 @@ final class TurnContext implements UpdateContext, EventFloor {
     return clears;
   }
 
+  void setFloors(NumberFloors owners) {
+    floors = owners;
+    versionFloor = owners.versions();
+    eventFloor = owners.events();
+  }
+
+  long versionAfter(long version) {
+    return NumberFloors.versionAfter(version, versionFloor);
+  }
+
+  /** Has the next events numbered above all that were published so far. */
+  void takeEventsBack() {
+    if (floors != null) {
+      eventFloor = Math.max(eventFloor, floors.takeEventsBack());
+    }
+  }
+
   @Override
   public long eventFloor() {
-    return floors.events();
+    return eventFloor;
+  }
+
+  @Override
+  public void published(long number) {
+    if (floors != null) {
+      floors.published(number);
+    }
   }
 
   @Override

@@ -38,7 +38,7 @@ public record TaskMark(
     return entry.length > Integer.BYTES && new Input(entry).readInt() == 0;
   }
 
-  static TaskMark of(byte[] entry) {
+  public static TaskMark of(byte[] entry) {
     Input in = new Input(entry);
     in.skip(Integer.BYTES);
     return new TaskMark(

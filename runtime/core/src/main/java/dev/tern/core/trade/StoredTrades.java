@@ -1,6 +1,7 @@
 package dev.tern.core.trade;
 
 import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
 import dev.tern.core.trade.TradeParticipant.Hold;
 import java.util.List;
@@ -26,6 +27,16 @@ public final class StoredTrades {
   public static StoredTrades read(Input in) {
     return new StoredTrades(
         in.readBoolean() ? Hold.read(in) : null, in.readList(TradeRecord::read), in.readVarLong());
+  }
+
+  /** For an actor that is not held, and has nothing but these decisions. */
+  public static void writeOnly(List<TradeRecord> unapplied, Output out) {
+    out.writeBoolean(false).writeList(unapplied, TradeRecord::write).writeVarLong(0);
+  }
+
+  /** The trades that the actor has committed, and that some voter may still hold. */
+  public List<TradeRecord> unapplied() {
+    return unapplied;
   }
 
   /** How many it has ever applied. */

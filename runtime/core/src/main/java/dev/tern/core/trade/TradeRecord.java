@@ -38,8 +38,16 @@ public record TradeRecord(long round, List<Share> shares, long beganMs) {
   public record Share(TradePart part, Location votedAt, long version, long ticket) {
     public Share {
       if (part.arguments().length > MOST_ARGUMENT_BYTES) {
-        part = new TradePart(part.type(), part.key(), TradePart.METHOD, new byte[0]);
+        part = emptied(part);
       }
+    }
+
+    private static TradePart emptied(TradePart part) {
+      return new TradePart(part.type(), part.key(), TradePart.METHOD, new byte[0]);
+    }
+
+    private Share withoutArguments() {
+      return new Share(emptied(part), votedAt, version, ticket);
     }
 
     public ActorId actor() {
@@ -79,6 +87,13 @@ public record TradeRecord(long round, List<Share> shares, long beganMs) {
 
   public Share shareOf(ActorId actor) {
     return shares.stream().filter(it -> it.actor().equals(actor)).findAny().orElseThrow();
+  }
+
+  public TradeRecord withoutArgumentsOf(ActorId actor) {
+    return new TradeRecord(
+        round,
+        shares.stream().map(it -> it.actor().equals(actor) ? it.withoutArguments() : it).toList(),
+        beganMs);
   }
 
   public boolean includes(ActorId actor) {

@@ -79,6 +79,7 @@ final class Replays {
                 case "key" -> key;
                 case "now" -> now;
                 case "eventFloor" -> eventFloor;
+                case "published" -> real == null ? null : forward(real, called, with);
                 case "random" -> random;
                 default -> {
                   asked.add(

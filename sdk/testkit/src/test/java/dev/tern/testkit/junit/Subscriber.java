@@ -43,6 +43,11 @@ public class Subscriber {
   }
 
   @Update
+  public long announce(UpdateContext context, String text) {
+    return news.publish(context, text);
+  }
+
+  @Update
   public void gift() {
     gold++;
   }

@@ -22,6 +22,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -39,6 +41,8 @@ import picocli.CommandLine.Spec;
       "Actors that have moved to another region stay there. If it is interrupted, repeat it."
     })
 public final class RestoreCommand implements Runnable {
+  private static final Pattern SUCCESSOR = Pattern.compile("tern-after-(\\d{1,18})");
+
   /** Going without a backup must be asked for, region by region. */
   static final class Origin {
     @Option(
@@ -147,9 +151,19 @@ public final class RestoreCommand implements Runnable {
             .max(Comparator.comparingInt(it -> it.topology().regions().size()))
             .orElseThrow();
     int former = latest.topology().regions().size();
-    // Each restore raises one of the two, so the name is never that of the backup's cluster.
-    String name = "tern-after-" + (former + latest.topology().promotions());
-    return Map.of("cluster", name, "former_regions", former);
+    List<String> names = sources.stream().map(it -> it.manifest().cluster()).toList();
+    return Map.of("cluster", nameAfter(names, former), "former_regions", former);
+  }
+
+  /** Counts on from the number in any of these names, so that it is none of them. */
+  static String nameAfter(List<String> clusters, int least) {
+    long number =
+        clusters.stream()
+            .map(SUCCESSOR::matcher)
+            .filter(Matcher::matches)
+            .mapToLong(it -> Long.parseLong(it.group(1)) + 1)
+            .reduce(least, Math::max);
+    return "tern-after-" + number;
   }
 
   /**

@@ -218,10 +218,10 @@ class ExportIT {
     }
     served(() -> player(0, "first").earn(1));
     // That leaves the others in tables, snapshots and parity too.
-    cluster.run("erase Player/first --wait 600");
+    cluster.run("erase Player/first --wait 600 --without-backups");
     cluster.run("backup --to " + backups.resolve("before"));
     assertThat(cluster.filesWith("a secret of")).isNotEmpty();
-    assertFails("erase SingleLog/erased Player/typo", 1, "Nothing was erased");
+    assertFails("erase SingleLog/erased Player/typo --backups " + backups, 1, "Nothing was erased");
 
     assertFails("erase SingleLog/erased --wait 0 --backups " + backups, 3, "not yet erased");
     long family = new BackupFolder(backups.resolve("before")).describe().topology().family();

@@ -38,7 +38,7 @@ class StandbyIT {
     // With no key, so that no result has to expire first.
     SingleLogRef erased = SingleLogRef.of(cluster.client("oregon"), "erased");
     until("a secret", () -> erased.append("a secret").exceptionally(_ -> 0).join(), it -> it > 0);
-    cluster.run("erase SingleLog/erased --wait 600");
+    cluster.run("erase SingleLog/erased --wait 600 --without-backups");
     assertThat(cluster.filesWith("a secret")).isEmpty();
     // On a starved machine a standby may be given up for a while, and the command then changes
     // nothing.
@@ -67,7 +67,7 @@ class StandbyIT {
     until(
         "a secret", () -> late.append("a late secret").exceptionally(_ -> 0).join(), it -> it > 0);
     cluster.run("region leave oregon --heir frankfurt");
-    cluster.run("erase SingleLog/late --wait 600");
+    cluster.run("erase SingleLog/late --wait 600 --without-backups");
     assertThat(cluster.filesWith("a late secret")).isEmpty();
   }
 
