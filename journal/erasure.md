@@ -51,7 +51,8 @@ Both needs are gone. An erasure is final, so nothing is compared. Kinship is a f
 | **One file for the family, beside the backups** | A missing list can be noticed, and refused. It is rewritten whole under a lock, at about 40 bytes an actor, which needs no care for a torn end. |
 
 In a [whole backup](restore-as-power-cut.md), an erased actor's rows are replaced before they are sent, so its data reaches no new disk. To delete it once the cluster runs would have
-let its unfinished letters and trades end, but would have written the data again, and shown it to any early caller.
+let its unfinished tasks end, but would have written the data again, and shown it to any early caller.
+A bare mark [tore others' trades](bugs/B8001-an-erasure-tears-a-trade-of-others.md), so the mark keeps the actor's decisions and its letters to others.
 
 A state that has the very record of an erasure beside it is left alone. It is the deletion, or one that an earlier release let an operator put back.
 

@@ -20,7 +20,7 @@ These were weighed, and only the last was built.
 
 ## Versions
 
-The floor is in the topology, and rises in the very change that promotes a region or begins a restore. It is the time in microseconds, and at least 2²⁸ above the last.
+The floor is in the topology, and rises in the very change that promotes a region or begins a restore. It is the time in microseconds plus 2²⁸, and at least 2²² above the last. At first it was 2²⁸ above the last, and [outran the clock](bugs/B8006-two-restores-gave-out-the-same-versions.md).
 So it is above every earlier version of an actor that averaged under a million updates a second, even if the last floor was lost, and even if the clock is a few minutes slow.
 
 A promoted region serves only under the topology that promoted it, and a restore binds its heir's shards to its own. A third region may be later, so a handover carries the floor.
@@ -43,7 +43,9 @@ Eight are kept. Beyond that the oldest two are merged, which may end a watch fro
 ## Events
 
 An `EventLog` learns the floor from its context, leaps as it next publishes, and stores the number that it leapt from. `after(n)` is rejected if `n` lies in such a gap.
-`restore-actor` uses no version twice, so it raises a floor for that actor's events alone, which is kept in its header until the cluster's passes it.
+`restore-actor` and `context.clear()` use no version twice, so they raise a floor for that actor's events alone, which is kept in its header until the cluster's passes it.
+That floor lies just above the highest number that the actor has published. The time plus a fixed step was tried first, and [outran the cluster's floor](bugs/B8004-floors-run-ahead-of-the-clock.md). A smaller step could be used up by one long round.
+Numbers that have never leapt are not followed, and are taken to be under 2⁴⁰.
 
 | what becomes of the events that the log keeps | |
 | --- | --- |
@@ -55,4 +57,4 @@ The followers' stamps were to go, and stay: they also notice a log that the game
 
 ## Cost
 
-A comparison as an actor wakes or is saved. After a first rewind a version takes eight bytes, and an actor and a log each store two numbers for each leap.
+A comparison as an actor wakes or is saved. After a first rewind a version takes eight bytes, and an actor and a log each store two numbers for each leap. An actor whose log has leapt has three more in its header.

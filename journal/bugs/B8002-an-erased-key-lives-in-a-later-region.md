@@ -1,6 +1,6 @@
 # B8002. An erased key is deleted in one region and alive in another
 
-**Open.**
+**Fixed.**
 
 **Found by** A scripted attack on the restore, in the simulator.
 
@@ -10,6 +10,7 @@ In the heir the key's calls are rejected as deleted. In the fourth region they a
 **Cause** `CutShard.erase` writes the mark and its pointers only in the backup's regions. The fourth region gets the id that the key names, finds no row, and creates the actor, since a minted key needs no claim.
 By reading, a region that joins after the restore does the same.
 
-**Fix** A lead: retire every region id that a listed key names, as `CutRestore.started` does those up to `former_regions`. Or refuse a lower `former_regions`.
+**Fix** A new cluster retires every id that an erased key names. A restore actor by actor has given some out by then, so it also sends every region a pointer to the mark.
+To refuse a lower `former_regions` would have made the operator found the cluster twice.
 
-**Test** `ErasedInBackupTest#anErasedKeyOfARegionThatJoinedAfterTheBackupTakesNoCall`, in [the patch](../unlanded-backup-attacks.diff).
+**Test** `ErasedInBackupTest#anErasedKeyOfARegionThatJoinedAfterTheBackupTakesNoCall`.

@@ -1,6 +1,6 @@
 # B8003. A cleared actor uses event numbers again
 
-**Open.**
+**Fixed.**
 
 **Found by** A scripted attack on `context.clear()`, in the simulator.
 
@@ -8,6 +8,6 @@
 
 **Cause** The floor of events rises in `ActorEffects.take`, when the commit's state is saved. The updates that ran between the clearing and the save had the old floor.
 
-**Fix** A lead: raise the floor in the turn that clears, from that update's own time, so that a redo agrees.
+**Fix** The floor rises in the turn that clears. That turn also takes a checkpoint, of four bytes, so no redo has to find the old floor again.
 
-**Test** `ClearedEventsTest#thoughItBeginsInTheCommitThatClearsIt`, in [the patch](../unlanded-backup-attacks.diff).
+**Test** `ClearedEventsTest`, and `ScoredRounds` in the seeds of `--kind backups`.

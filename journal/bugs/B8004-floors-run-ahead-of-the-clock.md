@@ -1,6 +1,6 @@
 # B8004. An actor that is cleared often outruns the floor of the next promotion
 
-**Open.**
+**Fixed.**
 
 **Found by** A reading of [the floors](../number-floors.md), and a scripted test.
 
@@ -12,6 +12,8 @@ The test stops there. By reading, the log then does not leap after a promotion o
 The cluster's own floor runs ahead too, by 268 s for each rewind. By reading, an older backup that is restored within minutes of two rewinds gets a lower floor than they set.
 A follower that starts from one of their numbers is then above the log's last, is not rejected, and is told no event.
 
-**Fix** A lead: on a clearing, rise by the numbers that were used, and not by a fixed step. Have `after` reject a number beyond the last of a log that has leapt.
+**Fix** A clearing raises the floor to just above the highest number that was published, and reads no clock. The cluster's floor [no longer runs ahead](B8006-two-restores-gave-out-the-same-versions.md).
 
-**Test** `ClearedEventsTest#andStayBelowTheFloorOfTheNextPromotion`, in [the patch](../unlanded-backup-attacks.diff).
+**Not done** To have `after` reject a number beyond its log's last. A follower that changes to a copy which lags has such a number rightly.
+
+**Test** `ClearedEventsTest#andStayBelowTheFloorOfTheNextPromotion`.

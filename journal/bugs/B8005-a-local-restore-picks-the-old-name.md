@@ -1,6 +1,6 @@
 # B8005. `tern up --restore` picks the name of the backup's own cluster, and is refused
 
-**Open.**
+**Fixed.**
 
 **Found by** A chain of restores on real local clusters.
 
@@ -18,6 +18,6 @@ The last says "The new cluster has the name of the old", and asks for another. `
 **Cause** `RestoreCommand.settingsAfter` names a cluster by the backup's regions plus its promotions. A restore actor by actor adds regions, but starts the promotions from 0, so the sum can stay the same.
 By reading, one promotion and then a restore into one region is enough.
 
-**Fix** A lead: count on from the number in the backup's own name.
+**Fix** The name counts on from the numbers in the backups' own names.
 
-**Test** None. The commands above show it.
+**Test** `RestoreCommandTest`.

@@ -1,6 +1,6 @@
 # WD11. A restore brings erased actors back
 
-**Partly fixed.** [A fix is left to try](../replaced-tests.md#is-a-fix-left-to-try).
+**Fixed.**
 
 **Found by** A reading of Tern's defaults and documents.
 
@@ -8,6 +8,8 @@
 
 **Fix** Every region records an erasure, and there is [one list for a family of clusters](../erasure.md#restores). A new cluster is refused if that is missing or damaged.
 
-**Limit** A copy of the list from before an erasure cannot know of it. Nor can the list, until the next backup, if `tern erase` was not told where it is; the command says so.
+`tern erase` is refused unless it is told where the list is, or that there are no backups. It succeeds only once the list has the key.
 
-**Test** `RestoredErasuresTest#aNewClusterIsRefusedUnlessItCanReadTheList`.
+**Limit** A copy of the list from before an erasure cannot know of it. A program that erases by HTTP or Java reaches no list, so that has the key from the next backup on.
+
+**Test** `RestoredErasuresTest#aNewClusterIsRefusedUnlessItCanReadTheList`, `EraseCommandTest`.

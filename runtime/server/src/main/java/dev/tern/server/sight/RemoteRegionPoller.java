@@ -77,7 +77,8 @@ final class RemoteRegionPoller {
       Q question,
       boolean pingSilent) {
     List<CompletableFuture<Word<A>>> words = new ArrayList<>();
-    for (Topology.Region region : shown(topology, subject.config().region(), subject.config().seeds())) {
+    for (Topology.Region region :
+        shown(topology, subject.config().region(), subject.config().seeds())) {
       CompletableFuture<Optional<A>> answer = new CompletableFuture<>();
       boolean cut = isCut(links, region);
       if ((cut && !pingSilent) || region.standing().gone()) {
@@ -141,8 +142,7 @@ final class RemoteRegionPoller {
     List<Topology.Region> regions = new ArrayList<>(topology.withWaitingJoined().regions());
     regions.removeIf(it -> topology.successor(it.id()) != it.id());
     if (regions.stream().noneMatch(it -> it.name().equals(own))) {
-      regions.add(
-          new Topology.Region(0, own, Topology.Standing.ACTIVE, 0, seeds));
+      regions.add(new Topology.Region(0, own, Topology.Standing.ACTIVE, 0, seeds));
     }
     return regions;
   }

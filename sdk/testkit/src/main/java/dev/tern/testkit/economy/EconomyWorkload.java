@@ -33,7 +33,8 @@ public final class EconomyWorkload {
           NoticeBoardType.INSTANCE,
           StrongboxType.INSTANCE,
           LandRegistryType.INSTANCE,
- ScorecardType.INSTANCE, SharedScorecardType.INSTANCE);
+          ScorecardType.INSTANCE,
+          SharedScorecardType.INSTANCE);
 
   /** A task whose caller has gone may pause for 30 s, more than once. */
   private static final long PATIENCE_MS = 150_000;

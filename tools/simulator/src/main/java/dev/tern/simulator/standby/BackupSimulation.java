@@ -23,8 +23,9 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One seed: a cluster is backed up under {@link CoinTransfers} and {@link ScoredRounds}, amid faults and perhaps a join, a
- * leave, a promotion or a rival backup. The backup is then restored into a new cluster.
+ * One seed: a cluster is backed up under {@link CoinTransfers} and {@link ScoredRounds}, amid
+ * faults and perhaps a join, a leave, a promotion or a rival backup. The backup is then restored
+ * into a new cluster.
  */
 public final class BackupSimulation {
   private static final List<String> NAMES = List.of("virginia", "frankfurt", "tokyo", "sydney");
@@ -51,7 +52,7 @@ public final class BackupSimulation {
     sites = new StandbyCluster(world, standbys);
     NAMES.subList(0, regions).forEach(this::start);
     coins = new CoinTransfers(sites);
- rounds = new ScoredRounds(sites, coins::isRunning);
+    rounds = new ScoredRounds(sites, coins::isRunning);
   }
 
   public static SeedReport run(long seed, @Nullable Consumer<String> trace) {
@@ -271,7 +272,7 @@ public final class BackupSimulation {
 
   private void audit(StandbyCluster restored, Set<Integer> owed) {
     coins.audit(restored, owed);
- rounds.audit(restored);
+    rounds.audit(restored);
     for (SimNode node : restored.cluster.nodes()) {
       MixedWorkload.require(
           !node.stoppedForItsStore(), node.name() + " finds that its store went back");

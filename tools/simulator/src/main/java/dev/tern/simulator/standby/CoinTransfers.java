@@ -46,8 +46,8 @@ final class CoinTransfers {
   }
 
   boolean isRunning() {
- return running;
- }
+    return running;
+  }
 
   /** The tags of the transfers that have been confirmed so far. */
   Set<Integer> confirmed() {
