@@ -77,7 +77,8 @@ final class RemoteRegionPoller {
       Q question,
       boolean pingSilent) {
     List<CompletableFuture<Word<A>>> words = new ArrayList<>();
-    for (Topology.Region region : shown(topology)) {
+    for (Topology.Region region :
+        shown(topology, subject.config().region(), subject.config().seeds())) {
       CompletableFuture<Optional<A>> answer = new CompletableFuture<>();
       boolean cut = isCut(links, region);
       if ((cut && !pingSilent) || region.standing().gone()) {
@@ -136,14 +137,12 @@ final class RemoteRegionPoller {
                 });
   }
 
-  /** A region that has yet to join is in no topology, and must still see itself. */
-  private List<Topology.Region> shown(Topology topology) {
-    List<Topology.Region> regions = new ArrayList<>(topology.regions());
+  /** Those that wait for a restore count too. One that is in no topology must still see itself. */
+  static List<Topology.Region> shown(Topology topology, String own, List<Address> seeds) {
+    List<Topology.Region> regions = new ArrayList<>(topology.withWaitingJoined().regions());
     regions.removeIf(it -> topology.successor(it.id()) != it.id());
-    String own = subject.config().region();
     if (regions.stream().noneMatch(it -> it.name().equals(own))) {
-      regions.add(
-          new Topology.Region(0, own, Topology.Standing.ACTIVE, 0, subject.config().seeds()));
+      regions.add(new Topology.Region(0, own, Topology.Standing.ACTIVE, 0, seeds));
     }
     return regions;
   }
