@@ -4,3 +4,75 @@
 
 The whole peak needs more than 32 cores and 46 million stored actors, so one machine cannot run it. It has never run with standbys.
 At scale 1, on separate machines: which step of an update takes its 20 ms, are the machines then busy or waiting, and what does a failover wait for?
+
+**In short: the machines mostly wait, and they wait for one another's bad moments.** A call needs three machines in turn, about a fifth of the machines are short of CPU at any time,
+and Tern moves nothing off them. Only 14% of players' updates were on time. The verdict was `UNSAFE`, since 107,433 tentative updates had no verdict in time. Nothing confirmed was lost, forked or applied twice.
+
+## The run
+
+`peak.toml` at scale 1 on `d85df290`, once, with standbys. Each of five sites had nine servers of 6 cores, 24 GiB and 24 GiB of free disk, in three store groups, and one generator of 8 cores.
+All were virtual, with a network that is tunnelled through their own cores. Heaps were 8 GiB, `store.memory_mib` was 1,536, and there were three loops a node.
+The network gave the workload's links. The fault shim added its sync latency and made the power losses. The busiest nodes were picked at 90 s, and not at each fault.
+Three nodes of frankfurt were profiled from 270 to 290 s. Counters of `/proc` and `/metrics` were read on every machine each 10 s.
+
+## The table
+
+Shares are of the servers' 270 cores. *Computing* is user time. *Sending* is the kernel, with its interrupts, and the tunnel's part of that; it includes the kernel's work for files. *Disk* is idle time with a request open.
+*Stolen* is time that a core was wanted and the hypervisor withheld it. A region's phase is one generator's, so its half and its 90% are the third and the fifth of five.
+
+| phase | took | limit, and how it was counted | half done | 90% | last | computing | sending | disk | stolen | idle | what they waited for, and why the last were last |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| founding, 45 nodes | 54 s | 10 s: a start, and some round trips to the directory | 51 s | 52 s | 54 s | | | | | | Not traced. All became ready together. |
+| loading 46 million actors | 488 s | 80 s: a leader of frankfurt sends 15 GB, and a tunnel carries 190 MB/s | 431 s | 488 s | 488 s | 12% | 13% | 2% | 15% | 60% | A call took 570 ms, and its commit 19. The rest is the claim of its name: only the directory's five replicas were busy. The last regions have the most actors. |
+| the peak from 60 to 120 s: a call | p50 34 ms, p99 954 ms, over the whole peak | 8 and 32 ms: the control in its two best regions, which is one hop, one replication and a sync | | | | 21% | 23% | 2% | 17% | 36% | Below. |
+| the same: a commit | p50 13 ms, p99 114 ms | 4 ms: one round trip of 2 ms, and a sync | | | | | | | | | 9 to 11 ms from a sound leader's own node, 12 to 15 from another, and 20 to 160 from or to a starved one. |
+| the same: CPU | 127 µs a call, and 42 in tunnels | 15 µs: 6 of the workload's code, and 9 for a call in C | | | | | | | | | Below. |
+| the kill, the pause, the power loss: the longest wait | 8.1, 11.5, 8.6 s | 0.9 s, the time to notice | | | | | | | | | Not told apart from the starved machines. 69,000, 800,000 and 734,000 calls failed. |
+| a restart after the power cut, 45 nodes | 20 s | 4 s, as on an empty disk | 14 s | 19 s | 20 s | | | | | | The last were in oregon, whose machines were the worst. |
+| reading 46 million actors back | 214 s | 20 s: 1.7 GB from each of frankfurt's disks at 200 MB/s, and the restart | 155 s | 214 s | 214 s | 7% | 9% | 2% | 12% | 70% | Hosts refused reads as waking too many actors, with one loop each. The last was virginia, whose disks were full. |
+
+The shares are over each whole phase, and for loading and reading back over its middle 440 and 100 s. The control missed 91 of its 120 windows, so these machines do not allow a pass as they came. But it has one fixed leader, and Tern need not.
+
+## What makes calls late
+
+1. **Starved machines keep their work.** Steal comes in spells of half a minute to five minutes, on a machine at a time. Nine of the 45 lost over two cores for a minute or more, and a third hardly ever lost one.
+   A host, a leader or a hot copy on such a machine stays there. Virginia's copy of the lobby sat on one, and none of its updates was on time. Tern acts only once a host cannot commit at all.
+2. **A call crosses three machines,** and a fourth if a witness is slow: its host, its group's leader and the quicker follower. Each must be sound at that moment, and each hop wakes a halted core.
+   Threads waited for a core 0.6 times as long as they ran on the hosts' loops, and 1.4 to 2 times on the store's loop, the log and the readers, though a third of the cores were idle.
+3. **Two starved members stop a group.** From 180 s two of one group's three machines in oregon had under one core each. Its commits took up to 48 s, virginia's standby there fell 97 s behind, and the gates dropped 3.3 million messages.
+   That is where the updates without a verdict waited. We did not inquire with their receipts afterwards.
+4. **Virginia's disks filled.** It held the standbys of both frankfurt and oregon, and frankfurt held none. From 270 s its guests' merges and snapshots took the last room, and its own replicas failed with them. One node stopped answering.
+5. **The generators lagged,** which the bench blames for 29% of late calls. The run is void for that in one window. Use two for each region.
+
+400,000 tentative updates of the lobby, 0.23% of all, were rejected as lost. They were those of starved hosts, most of them outside any fault.
+
+## What the CPU does
+
+From 60 to 120 s, in cores of the 76 that Tern used. The same loops take 23 µs a call on one machine with a twenty-fifth of the actors.
+
+| threads | cores | µs a call |
+| --- | --- | --- |
+| host loops | 36.4 | 61 |
+| store loops, guests' and the shipper's too | 8.5 | 14 |
+| applying | 6.9 | 11 |
+| the log | 4.1 | 7 |
+| merges | 4.1 | 7 |
+| readers | 3.4 | 6 |
+| the JIT | 2.6 | 4 |
+| folds, snapshots, the collector and the rest | 10.4 | 17 |
+
+Hosts committed 143 MB/s, in 37,600 commits a second, which is nine updates each. Nodes wrote 3,740 MB/s to their disks, which is 26 bytes for each byte committed, and read 980. They sent 740 MB/s, and allocated 19 kB a call.
+
+A host's profile is flat. `PendingWork.round`, which visits every copy and record that has anything pending, takes 22% with what it calls. Reading the clock takes 7%, sending 7%, and the workload's code 6%.
+
+**One loop a node, in place of three,** was tried for 110 s on the same data after the read-back. In frankfurt commits fell from 10,300 to 3,000 a second, the loops from 8.6 to 6.7 cores, and the tunnels from 5.9 to 3.8.
+But the loops were 80% busy, steal was three times as high, and fewer calls were on time. So rounds are about a quarter of a host's CPU, and the rest is the calls' own.
+
+## What follows
+
+| finding | change |
+| --- | --- |
+| the tail | Move shards, hot copies and leadership off a machine within seconds of its becoming slow. |
+| waiting | Host a shard where its group is led, so that a commit crosses the network once. |
+| busy | Standbys that only log, fewer bytes at home, and a host that does not visit what has nothing to do. |
+| full disks | Spread standbys over regions, and let a guest give way before the home's replica fails. |
