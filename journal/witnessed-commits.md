@@ -6,9 +6,9 @@ A host told [its region's witnesses](witnesses.md) of a commit within 0.3 s, aft
 
 ## The rule
 
-1. Once the store has a commit, its host sends the marks to the group's witnesses, in one message each. The gate opens when most of them have answered. They keep the marks in memory.
+1. Once the store has a commit, its host sends the marks to two of the group's witnesses that share a node neither with it nor with a replica. The gate opens at the first answer. After 0.1 s all such witnesses are told. They keep the marks in memory.
 2. A fence check does the same for a shard whose last owner's batch may never have been witnessed. So only an epoch's first read waits.
-3. No commit waits if the region has at most three nodes, and each has a replica of the group. The commit's replication has then told most of them.
+3. If there is no such witness, as in a region of three nodes, nothing waits. The commit's replication tells the replicas' nodes.
 4. After a cold start a shard waits up to a second for all its witnesses, and not only for most. Those that answer first may be the ones that restarted.
 5. Each store group has five witnesses of its own, so a witness hears no more commits than a leader does. With five nodes or fewer they are the same.
 
@@ -18,7 +18,7 @@ We meant to send the marks as the commit leaves. Take two runs, in both of which
 In one the commit had not reached a disk. In the other it was confirmed, and the two disks go back. The witnesses and the disks are the same in both. The first is a crash, and must serve, so the second serves.
 So what a witness is told must come after the syncs of two disks, and the answer after that. `WitnessedCommitTest.aCommitThatNeverReachedTheStoreStopsNothing` is the first run.
 
-Nor would a wait add anything under rule 3. Two bad disks stop two of three nodes, and a commit must not wait for the third.
+Nor would a wait add anything under rule 3. Two bad disks stop two of the replicas' nodes, and a commit must not wait for the third.
 
 | option | why not |
 | --- | --- |
@@ -26,6 +26,7 @@ Nor would a wait add anything under rule 3. Two bad disks stop two of three node
 | Send them the commit's rows too, so that one in doubt can be applied again | It overlaps, and would even save the update. But it triples what a host sends, and a replay would have to agree with standbys and cuts. Not built. |
 | Each replica tells the witnesses after its sync, and they answer the host | It adds no hop, but needs 20 messages for a round, and the store would have to know the hosts. Not built. |
 | Tell them as the answer leaves, and do not wait | It leaves a loss when the host's last packets die with it. |
+| Wait for most of the five, as PostgreSQL's commits do | Built first. It took twice the messages, and promised less: most of five can be the host and the two nodes whose disks go back. |
 | Wait for all | Any pause of one node would hold up every commit. |
 | Go on without them after a while | A host that is cut off from its neighbours is just where a loss would be missed. |
 | The first try's way: the rounds that [PostgreSQL's commits](bugs/K8-postgres-goes-back.md) use | They visit each witness's record in each shard twice, and send about 60 bytes for a shard each way. These send 13, and the answer names none. |
@@ -41,4 +42,4 @@ One mistake was found by reading. A witness can now hold a mark that its shard h
 
 ## What it costs
 
-While half of a group's witnesses are silent, its commits wait until those are dropped, which takes under a second. In a region of two nodes with one replica, that is either node.
+While all such witnesses are silent, commits wait until they are dropped, which takes under a second. In a region of four or five nodes, some hosts have only one.

@@ -23,7 +23,7 @@ It is in `core.witness`, above the `Store` port, so it serves every kind of stor
    So it does if the store calls a commit too early though it had confirmed all before it, or grants a host an epoch in which that has written. Neither needs another region.
 5. After a cold start a shard confirms nothing, and hands nothing over, until every other region has answered for that shard, or an operator has given `tern vouch`. With four regions or more, [all but one](cold-start.md#all-regions-but-one) will do.
    It serves tentative calls meanwhile, and calls no update lost. A host that founded the region has seen the store blank, and needs no such word.
-6. Up to five hosts of the region, its **local witnesses**, from each zone in turn, keep each shard's latest mark in memory. Each store group has its own. [Most hold a commit's marks before it is confirmed](witnessed-commits.md). A shard tells the rest within 0.3 s, as it closes, and whenever they change. One that must ask confirms nothing until most of them have answered, and gives the rest a second.
+6. Up to five hosts of the region, its **local witnesses**, from each zone in turn, keep each shard's latest mark in memory. Each store group has its own. [One with no replica holds a commit's marks before it is confirmed](witnessed-commits.md). A shard tells the rest within 0.3 s, as it closes, and whenever they change. One that must ask confirms nothing until most of them have answered, and gives the rest a second.
 7. A database knows of no cold starts, so there the hosts vouch for it while they run, and an actor is handed over only once all local witnesses hold the mark of that. If most of the five go at once, rule 5 applies. So it does to a host
    that was paused or out of touch, until every node of then has answered it, or a host that still vouches. Whenever a witness is lost, only [those that hold a shard's mark](bugs/S111-new-witnesses-vouched-for-the-old.md) go on vouching for it.
 8. A node with no replica of the shards keeps its marks on its own disk too. With PostgreSQL, each shard [stores the names of three or five](bugs/S131-witnesses-that-share-no-node.md), and changes them only with most of the old and most of the new.
@@ -75,5 +75,5 @@ So only a trace outside the disks can end the wait: a replica that ran on (or, b
 - A shard that is written to costs each other region one small write a second.
 - A region that restarts confirms nothing while another is down, or two others if there are four or more.
 
-In any cluster, the one more key is written, and a host that writes sends each local witness four messages a second, and [one for each commit](witnessed-commits.md) unless they are its replicas.
+In any cluster, the one more key is written, and a host that writes sends each local witness four messages a second, and two that have no replica [one for each commit](witnessed-commits.md).
 With PostgreSQL each opening and each handover takes a round trip within the region, and it sends them one for each commit, which waits for their disks, and one for each fence check.

@@ -17,7 +17,7 @@ Take two runs of an only region. In A it loses power at noon, and starts at one.
 Every byte that Tern can read, and the clock, is the same in both. A must serve with no operator, so B serves too. [More](../witnesses.md#what-is-left).
 The same proof shows that a region which restarts cut off from all others [must wait](../witnesses.md#why-a-region-that-restarts-while-cut-off-must-wait). The wait for each single one [could be narrowed](S74-a-restart-waits-for-every-region.md).
 
-**The last 0.3 s** of a host that died as the store went back used to be missed, though other hosts ran on. [A commit now waits until most witnesses hold its marks](../witnessed-commits.md).
+**The last 0.3 s** of a host that died as the store went back used to be missed, though other hosts ran on. [A commit now waits until a witness with no replica holds its marks](../witnessed-commits.md).
 That was first tried twice, in 20 lines, and left out because two ambushes of `PlantedBugTest` no longer caught their bugs: a host that is cut off from its witnesses can confirm nothing, fence or no fence.
 `WitnessedCommitTest` and `OnlyRegionGoesBackTest.anUpdateThatWasConfirmedAsItsHostDiedIsMissedToo` show it, and the `rollbacks` seeds now excuse no update while a host runs on.
 

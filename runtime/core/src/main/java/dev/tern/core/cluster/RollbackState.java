@@ -204,6 +204,10 @@ public final class RollbackState {
             group, _ -> butSelf(LocalWitness.among(chart.assignment(), group)));
   }
 
+  public boolean isOnThisNode(LocalWitness witness) {
+    return Member.sameProcess(witness.address(), self);
+  }
+
   private List<LocalWitness> butSelf(List<LocalWitness> all) {
     return all.stream().filter(it -> !it.address().equals(self)).toList();
   }

@@ -76,12 +76,12 @@ public interface ShardWitnesses {
   void confirmed(long sequence);
 
   /**
-   * The mark that the witnesses of Tern's own store must hold before the shard shows what this
-   * batch wrote, or with 0 what is confirmed. {@link CommitMark#NONE} if they do.
+   * The mark that a witness of Tern's own store must hold before the shard shows what this batch
+   * wrote, or with 0 what is confirmed. {@link CommitMark#NONE} if one does.
    */
   CommitMark unwitnessed(long sequence);
 
-  /** Says that most of them hold it. */
+  /** Says that one holds it. */
   void witnessed(CommitMark mark);
 
   /** Until then the shard has shown nothing, and would not hear their answers. */

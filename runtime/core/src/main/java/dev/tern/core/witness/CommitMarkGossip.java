@@ -213,6 +213,10 @@ public final class CommitMarkGossip implements MarkExchange {
     return group < neighbours.size() ? neighbours.get(group) : List.of();
   }
 
+  boolean isOnThisNode(LocalWitness witness) {
+    return cluster.storeTrust().isOnThisNode(witness);
+  }
+
   /** How many each group has, with this host if it is one. */
   int witnessCount() {
     return cluster.storeTrust().witnessCount();

@@ -32,7 +32,7 @@ final class RollbackDetector implements ShardWitnesses {
   private final RemoteNotes notes;
 
   private @Nullable Runnable opening;
-  private CommitMark heldByMost = CommitMark.NONE;
+  private CommitMark heldApart = CommitMark.NONE;
   private long askedAtMs;
   private long quorumAtMs = Long.MAX_VALUE;
   private boolean consulted;
@@ -261,12 +261,12 @@ final class RollbackDetector implements ShardWitnesses {
   @Override
   public CommitMark unwitnessed(long sequence) {
     CommitMark mark = history.through(sequence);
-    return trusted && !contradicted && mark.isAfter(heldByMost) ? mark : CommitMark.NONE;
+    return trusted && !contradicted && mark.isAfter(heldApart) ? mark : CommitMark.NONE;
   }
 
   @Override
   public void witnessed(CommitMark mark) {
-    heldByMost = heldByMost.orLater(mark);
+    heldApart = heldApart.orLater(mark);
   }
 
   @Override

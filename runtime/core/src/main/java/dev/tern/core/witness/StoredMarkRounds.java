@@ -12,14 +12,14 @@ import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.WitnessWait;
 import dev.tern.core.store.Store;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
 /**
- * Holds back a commit of Tern's own store until most of its group's witnesses have its marks in
- * memory. So nothing is confirmed whose loss they would miss, even if its host dies at once.
+ * Holds back a commit of Tern's own store until a witness has its marks in memory. Only one on
+ * another node, with no replica of the group, will do: a disk goes back while its node is stopped,
+ * and the host may die as it answers. If there is no such witness, nothing waits.
  *
  * <p>A round begins only when the store has the commit. A witness that was told sooner could not
  * tell a store that has lost it from one that it never reached. journal/witnessed-commits.md has
@@ -28,8 +28,8 @@ import java.util.Map;
 final class StoredMarkRounds {
   private static final int REPEAT_MS = 100;
 
-  /** With no more nodes than this, the replicas that hold a commit are most of the witnesses. */
-  private static final int REPLICAS = 3;
+  /** So that one pause holds nothing up. The rest are told only if both are silent. */
+  private static final int TOLD_AT_FIRST = 2;
 
   private record Told(Shard shard, CommitMark mark) {}
 
@@ -47,7 +47,8 @@ final class StoredMarkRounds {
   }
 
   WitnessWait begin(int group, List<Shard> shards, long[] written, int[] stale) {
-    if (!needed(group)) {
+    List<LocalWitness> witnesses = apart(group);
+    if (witnesses.isEmpty()) {
       return WitnessWait.NONE;
     }
     List<Told> marks = new ArrayList<>(0);
@@ -66,7 +67,7 @@ final class StoredMarkRounds {
     }
     Round round = new Round(++lastRound, group, marks);
     open.put(round.number, round);
-    round.tell();
+    round.tell(witnesses.subList(0, Math.min(TOLD_AT_FIRST, witnesses.size())));
     repeatLater();
     return round;
   }
@@ -80,37 +81,37 @@ final class StoredMarkRounds {
       }
       exchange.remember(shard, CommitMark.read(in));
     }
-    return new ShardMessage.MarksHeld(request.round(), request.witness());
+    return new ShardMessage.MarksHeld(request.round());
   }
 
   void heard(ShardMessage.MarksHeld answer) {
-    if (open.get(answer.round()) instanceof Round round && answer.witness() < round.asked.size()) {
-      round.answered.set(answer.witness());
-      round.endIfHeld();
+    if (open.get(answer.round()) instanceof Round round) {
+      round.end();
     }
   }
 
-  /** Tells all who have not answered, as when the witnesses have changed. */
+  /** Tells all witnesses of the open rounds, as when they have changed. */
   void repeat() {
     for (Round round : List.copyOf(open.values())) {
-      if (!round.endIfHeld()) {
-        round.tell();
+      List<LocalWitness> witnesses = apart(round.group);
+      // Nothing that waits will run once its shard is closed.
+      if (witnesses.isEmpty() || round.marks.stream().allMatch(it -> it.shard().closed())) {
+        round.end();
+      } else {
+        round.tell(witnesses);
       }
     }
   }
 
-  /** A node that has a replica is told by the commit's own replication. */
-  private boolean needed(int group) {
-    List<LocalWitness> others = exchange.neighbours(group);
-    if (exchange.witnessCount() > REPLICAS) {
-      return true;
-    }
-    for (LocalWitness witness : others) {
-      if (!store.hasReplicaOn(group, witness.address())) {
-        return true;
+  /** The group's witnesses that share a node neither with this host nor with a replica. */
+  private List<LocalWitness> apart(int group) {
+    List<LocalWitness> apart = new ArrayList<>(0);
+    for (LocalWitness witness : exchange.neighbours(group)) {
+      if (!exchange.isOnThisNode(witness) && !store.hasReplicaOn(group, witness.address())) {
+        apart.add(witness);
       }
     }
-    return false;
+    return apart;
   }
 
   private void repeatLater() {
@@ -132,11 +133,6 @@ final class StoredMarkRounds {
     final int group;
     final List<Told> marks;
     final byte[] packed;
-    final List<LocalWitness> asked = new ArrayList<>();
-
-    /** By their places in {@link #asked}. */
-    final BitSet answered = new BitSet();
-
     boolean over;
 
     Round(long number, int group, List<Told> marks) {
@@ -153,39 +149,15 @@ final class StoredMarkRounds {
       return over;
     }
 
-    void tell() {
-      for (LocalWitness witness : exchange.neighbours(group)) {
-        if (!asked.contains(witness)) {
-          asked.add(witness);
-        }
-        if (!holds(witness)) {
-          exchange.send(
-              witness, new ShardMessage.HoldMarks(number, asked.indexOf(witness), packed));
-        }
-      }
+    void tell(List<LocalWitness> witnesses) {
+      witnesses.forEach(it -> exchange.send(it, new ShardMessage.HoldMarks(number, packed)));
     }
 
-    /** It also ends once it has no open shard, since nothing that waits for it will then run. */
-    boolean endIfHeld() {
-      int lacking = 0;
-      for (LocalWitness witness : exchange.neighbours(group)) {
-        lacking += holds(witness) ? 0 : 1;
-      }
-      over =
-          2 * lacking < exchange.witnessCount()
-              || !needed(group)
-              || marks.stream().allMatch(it -> it.shard().closed());
-      if (over) {
-        open.remove(number);
-        marks.forEach(it -> it.shard().witnesses().witnessed(it.mark()));
-        marks.getFirst().shard().pipeline().witnessed();
-      }
-      return over;
-    }
-
-    private boolean holds(LocalWitness witness) {
-      int place = asked.indexOf(witness);
-      return place >= 0 && answered.get(place);
+    void end() {
+      over = true;
+      open.remove(number);
+      marks.forEach(it -> it.shard().witnesses().witnessed(it.mark()));
+      marks.getFirst().shard().pipeline().witnessed();
     }
   }
 }

@@ -205,7 +205,7 @@ public final class Simulation {
 
   private void boot() {
     shape.regions().forEach(region -> workload.connect(cluster.start(region)));
-    // In a region of up to three nodes, commits then wait for no witness.
+    // Commits then wait for no witness.
     if (seed % 2 == 0) {
       cluster.regions().forEach(it -> it.store().putOnEveryNode());
     }

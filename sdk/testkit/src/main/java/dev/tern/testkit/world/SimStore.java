@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -54,7 +55,7 @@ public final class SimStore {
   private final Map<Integer, Map<Long, Long>> grantNanos = new HashMap<>();
   private long slowNanos;
   private boolean database;
-  private boolean onEveryNode;
+  private Predicate<String> isOnNode = _ -> false;
   private int scansToFail;
 
   /** Each group's id is made of this. A count will do, since it does not go back with a copy. */
@@ -112,9 +113,14 @@ public final class SimStore {
     database = true;
   }
 
-  /** Has it say that every node has a replica. That matters only with three nodes or fewer. */
+  /** Has it say that every node has a replica, as in a region of three. */
   public void putOnEveryNode() {
-    onEveryNode = true;
+    putOn(_ -> true);
+  }
+
+  /** The same, for the nodes with these names. */
+  public void putOn(Predicate<String> nodes) {
+    isOnNode = nodes;
   }
 
   /** As connections do that have died while they were idle. */
@@ -282,7 +288,7 @@ public final class SimStore {
 
     @Override
     public boolean hasReplicaOn(int group, Address host) {
-      return onEveryNode;
+      return isOnNode.test(host.host());
     }
 
     @Override

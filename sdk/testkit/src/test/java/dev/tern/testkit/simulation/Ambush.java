@@ -70,7 +70,7 @@ enum Ambush {
     return run.run(
         () -> {
           SimRegion region = run.cluster.regions().getFirst();
-          region.store().putOnEveryNode();
+          region.store().putOn(_ -> companions == 0);
           StrandedClient.play(run, region, companions, call);
           // A host that a bug has confused may never be ready again, which would hide its answers.
           run.nemesis.blackout();

@@ -21,11 +21,16 @@ import dev.tern.testkit.world.World;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Nothing is confirmed until most of its group's witnesses would notice its loss (K7). */
+/**
+ * Nothing is confirmed until a witness apart from its host and its disks would notice its loss
+ * (K7).
+ */
 final class WitnessedCommitTest {
   /** Too short for any node to be dropped. */
   private static final int BRIEF_MS = 300;
@@ -82,6 +87,20 @@ final class WitnessedCommitTest {
       return only.nodes().stream().filter(it -> it != host).toList();
     }
 
+    List<SimNode> putStoreOn(List<SimNode> nodes) {
+      only.store().putOn(nodes.stream().map(SimNode::name).toList()::contains);
+      return nodes;
+    }
+
+    /** Cuts the power of these and of the actor's host, and starts them with no marks. */
+    void restart(List<SimNode> nodes) {
+      for (SimNode node : Stream.concat(Stream.of(host()), nodes.stream()).toList()) {
+        node.losePower();
+        node.forgetMarks();
+        node.start();
+      }
+    }
+
     /** Loses what the actor's host sends to these. */
     SimLinks.Cut mute(List<SimNode> deaf) {
       SimProcess host = host().process();
@@ -104,13 +123,14 @@ final class WitnessedCommitTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"4, 1, a", "5, 1, a", "9, 4, a", "9, 4, b", "9, 4, c", "9, 4, d"})
-  void aLossIsNoticedThoughTheHostAndAnotherDiedAsItAnswered(int nodes, int groups, String key) {
+  @CsvSource({"5, 1, a", "9, 4, a", "9, 4, b", "9, 4, c", "9, 4, d"})
+  void aLossIsNoticedThoughTheHostAndAllReplicasDiedAsItAnswered(
+      int nodes, int groups, String key) {
     Region it = new Region(nodes, groups, key);
+    List<SimNode> replicas = it.putStoreOn(it.others().subList(0, 3));
     SimStore.Copy old = it.only.store().copy();
     assertThat(it.answer(it.append(2))).isInstanceOf(Answer.Confirmed.class);
-    it.others().getFirst().losePower();
-    it.host().losePower();
+    it.restart(replicas);
 
     it.assertStopsOn(old);
   }
@@ -118,35 +138,33 @@ final class WitnessedCommitTest {
   @Test
   void theOneWitnessThatKnowsIsWaitedForThoughMostHaveAnswered() {
     Region it = new Region(5);
-    List<SimNode> others = it.others();
+    SimNode last = it.others().getLast();
+    List<SimNode> replicas = it.putStoreOn(it.others().subList(0, 3));
     SimStore.Copy old = it.only.store().copy();
-    SimLinks.Cut cut = it.mute(others.subList(0, 2));
     assertThat(it.answer(it.append(2))).isInstanceOf(Answer.Confirmed.class);
-    it.cluster.links().remove(cut);
-    for (SimNode node : List.of(it.host(), others.get(2))) {
-      node.losePower();
-      node.forgetMarks();
-      node.start();
-    }
-    others.get(3).process().pause(BRIEF_MS);
+    it.restart(replicas.subList(0, 2));
+    last.process().pause(BRIEF_MS);
 
     it.assertStopsOn(old);
   }
 
-  @Test
-  void aCommitDoesNotWaitForAMinority() {
+  @ParameterizedTest
+  @CsvSource({"1, 20", "3, " + BRIEF_MS})
+  void anyOneWitnessWillDo(int silent, int withinMs) {
     Region it = new Region(5);
-    it.mute(it.others().subList(0, 2));
+    it.mute(it.others().subList(0, silent));
     List<Answer> answers = it.append(2);
-    it.world.runForMs(BRIEF_MS);
+    it.world.runForMs(withinMs);
 
     assertThat(answers).singleElement().isInstanceOf(Answer.Confirmed.class);
   }
 
-  @Test
-  void aCommitWaitsForAMajorityAndTellsItAgain() {
-    Region it = new Region(5);
-    SimLinks.Cut cut = it.mute(it.others().subList(0, 3));
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "b", "c", "d"})
+  void butNoneOnItsHostsNodeOrAReplicasAndItIsToldAgain(String key) {
+    Region it = new Region(5, 1, key);
+    it.putStoreOn(it.others().subList(0, 3));
+    SimLinks.Cut cut = it.mute(it.others().subList(3, 4));
     List<Answer> answers = it.append(2);
     it.world.runForMs(BRIEF_MS);
     assertThat(answers).isEmpty();
@@ -159,12 +177,10 @@ final class WitnessedCommitTest {
   @Test
   void aCommitWaitsForNoWitnessThatHasBeenDropped() {
     Region it = new Region(5);
-    it.others().subList(1, 4).forEach(SimNode::losePower);
-    List<Answer> answers = it.append(2);
-    it.world.runForMs(10_000);
+    it.putStoreOn(it.others().subList(0, 3));
+    it.others().getLast().losePower();
 
-    assertThat(it.answer(it.append(3))).isInstanceOf(Answer.Confirmed.class);
-    assertThat(answers).hasSize(1);
+    assertThat(it.answer(it.append(2))).isInstanceOf(Answer.Confirmed.class);
   }
 
   @Test
