@@ -6,7 +6,7 @@ A host told [its region's witnesses](witnesses.md) of a commit within 0.3 s, aft
 
 ## The rule
 
-1. Once the store has a commit, its host sends the marks to two of the group's witnesses that share a node neither with it nor with a replica. The gate opens at the first answer. After 0.1 s all such witnesses are told. They keep the marks in memory.
+1. Once the store has a commit, its host sends the marks to one of the group's witnesses that shares a node neither with it nor with a replica: the one that last answered first. The gate opens at an answer. All such witnesses are told once it is overdue, and in one round of 31. They keep the marks in memory.
 2. A fence check does the same for a shard whose last owner's batch may never have been witnessed. So only an epoch's first read waits.
 3. If there is no such witness, as in a region of three nodes, nothing waits. The commit's replication tells the replicas' nodes.
 4. After a cold start a shard waits up to a second for all its witnesses, and not only for most. Those that answer first may be the ones that restarted.

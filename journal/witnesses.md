@@ -75,5 +75,5 @@ So only a trace outside the disks can end the wait: a replica that ran on (or, b
 - A shard that is written to costs each other region one small write a second.
 - A region that restarts confirms nothing while another is down, or two others if there are four or more.
 
-In any cluster, the one more key is written, and a host that writes sends each local witness four messages a second, and two that have no replica [one for each commit](witnessed-commits.md).
+In any cluster, the one more key is written, and a host that writes sends each local witness four messages a second, and one that has no replica [one for each commit](witnessed-commits.md).
 With PostgreSQL each opening and each handover takes a round trip within the region, and it sends them one for each commit, which waits for their disks, and one for each fence check.

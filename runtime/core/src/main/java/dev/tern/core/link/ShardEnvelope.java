@@ -90,8 +90,12 @@ public record ShardEnvelope(int from, int to, int shard, CommitStamp postmark, S
       }
       case Marks it -> out.writeByte(60).writeList(it.notes(), CommitMarkMessage::write);
       case ShardMessage.HoldMarks it ->
-          out.writeByte(61).writeVarLong(it.round()).writeBytes(it.marks());
-      case ShardMessage.MarksHeld it -> out.writeByte(62).writeVarLong(it.round());
+          out.writeByte(61)
+              .writeVarLong(it.round())
+              .writeVarLong(it.witness())
+              .writeBytes(it.marks());
+      case ShardMessage.MarksHeld it ->
+          out.writeByte(62).writeVarLong(it.round()).writeVarLong(it.witness());
       case Release it -> {
         it.id().write(begin(47, it, out));
         out.writeBoolean(it.atCopy()).writeVarLong(it.hopsLeft());
@@ -254,8 +258,8 @@ public record ShardEnvelope(int from, int to, int shard, CommitStamp postmark, S
               AnswerCodec.read(in),
               in.readBoolean() ? UpdateReceipt.read(in) : null);
       case 60 -> new Marks(in.readList(CommitMarkMessage::read));
-      case 61 -> new ShardMessage.HoldMarks(in.readVarLong(), in.readBytes());
-      case 62 -> new ShardMessage.MarksHeld(in.readVarLong());
+      case 61 -> new ShardMessage.HoldMarks(in.readVarLong(), in.readVarInt(), in.readBytes());
+      case 62 -> new ShardMessage.MarksHeld(in.readVarLong(), in.readVarInt());
       case 47 -> new Release(ActorId.read(in), CallId.read(in), in.readBoolean(), in.readVarInt());
       case 50 ->
           new ShardMessage.Glance(

@@ -77,12 +77,13 @@ public sealed interface ShardMessage {
   /**
    * Gives a witness in the sender's region the marks of a commit that waits for it.
    *
+   * @param witness the sender's number for the receiver
    * @param marks each after the number of its shard
    */
-  record HoldMarks(long round, byte[] marks) implements AboutMarks {}
+  record HoldMarks(long round, int witness, byte[] marks) implements AboutMarks {}
 
   /** The answer to {@link HoldMarks}. */
-  record MarksHeld(long round) implements AboutMarks {}
+  record MarksHeld(long round, int witness) implements AboutMarks {}
 
   /** Stops of letters, from one region's keeper of bans to another's. Not acknowledged. */
   record Offences(byte[] packed) implements ShardMessage {}

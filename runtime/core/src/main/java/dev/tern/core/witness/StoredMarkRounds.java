@@ -12,9 +12,11 @@ import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.WitnessWait;
 import dev.tern.core.store.Store;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Holds back a commit of Tern's own store until a witness has its marks in memory. Only one on
@@ -26,10 +28,13 @@ import java.util.Map;
  * the argument and the cost.
  */
 final class StoredMarkRounds {
-  private static final int REPEAT_MS = 100;
+  private static final long REPEAT_NANOS = 100_000_000;
 
-  /** So that one pause holds nothing up. The rest are told only if both are silent. */
-  private static final int TOLD_AT_FIRST = 2;
+  /** The others are told once the first has taken twice the usual time, and this much more. */
+  private static final long SLACK_NANOS = 1_000_000;
+
+  /** One round in so many tells them all at once, to see which is the quickest now. */
+  private static final int RACE_ONE_IN = 31;
 
   private record Told(Shard shard, CommitMark mark) {}
 
@@ -37,8 +42,12 @@ final class StoredMarkRounds {
   private final Store store;
   private final CommitMarkGossip exchange;
   private final Map<Long, Round> open = new LinkedHashMap<>();
+
+  /** For each group, the witness that ended its last round. */
+  private final Map<Integer, LocalWitness> quickest = new HashMap<>();
+
   private long lastRound;
-  private boolean repeatScheduled;
+  private long usualNanos = SLACK_NANOS;
 
   StoredMarkRounds(Loop loop, Store store, CommitMarkGossip exchange) {
     this.loop = loop;
@@ -67,8 +76,13 @@ final class StoredMarkRounds {
     }
     Round round = new Round(++lastRound, group, marks);
     open.put(round.number, round);
-    round.tell(witnesses.subList(0, Math.min(TOLD_AT_FIRST, witnesses.size())));
-    repeatLater();
+    if (round.number % RACE_ONE_IN > 0
+        && quickest.get(group) instanceof LocalWitness first
+        && witnesses.contains(first)) {
+      round.tell(List.of(first), 2 * usualNanos + SLACK_NANOS);
+    } else {
+      round.tell(witnesses, REPEAT_NANOS);
+    }
     return round;
   }
 
@@ -81,26 +95,22 @@ final class StoredMarkRounds {
       }
       exchange.remember(shard, CommitMark.read(in));
     }
-    return new ShardMessage.MarksHeld(request.round());
+    return new ShardMessage.MarksHeld(request.round(), request.witness());
   }
 
   void heard(ShardMessage.MarksHeld answer) {
-    if (open.get(answer.round()) instanceof Round round) {
+    if (open.get(answer.round()) instanceof Round round && answer.witness() < round.told.size()) {
+      quickest.put(round.group, round.told.get(answer.witness()));
+      // One long wait must not delay the next rounds' second tries.
+      long tookNanos = Math.min(loop.nanos() - round.beganNanos, 4 * usualNanos + SLACK_NANOS);
+      usualNanos += (tookNanos - usualNanos) / 16;
       round.end();
     }
   }
 
-  /** Tells all witnesses of the open rounds, as when they have changed. */
-  void repeat() {
-    for (Round round : List.copyOf(open.values())) {
-      List<LocalWitness> witnesses = apart(round.group);
-      // Nothing that waits will run once its shard is closed.
-      if (witnesses.isEmpty() || round.marks.stream().allMatch(it -> it.shard().closed())) {
-        round.end();
-      } else {
-        round.tell(witnesses);
-      }
-    }
+  /** Says that the witnesses have changed. */
+  void regroup() {
+    List.copyOf(open.values()).forEach(Round::repeat);
   }
 
   /** The group's witnesses that share a node neither with this host nor with a replica. */
@@ -114,25 +124,15 @@ final class StoredMarkRounds {
     return apart;
   }
 
-  private void repeatLater() {
-    if (!repeatScheduled && !open.isEmpty()) {
-      repeatScheduled = true;
-      loop.scheduleMs(
-          REPEAT_MS,
-          () -> {
-            repeatScheduled = false;
-            repeat();
-            repeatLater();
-          });
-    }
-  }
-
   /** The marks of one commit or fence check. */
   private final class Round implements WitnessWait {
     final long number;
     final int group;
     final List<Told> marks;
     final byte[] packed;
+    final long beganNanos = loop.nanos();
+    final List<LocalWitness> told = new ArrayList<>(1);
+    Loop.@Nullable Timer timer;
     boolean over;
 
     Round(long number, int group, List<Told> marks) {
@@ -149,11 +149,35 @@ final class StoredMarkRounds {
       return over;
     }
 
-    void tell(List<LocalWitness> witnesses) {
-      witnesses.forEach(it -> exchange.send(it, new ShardMessage.HoldMarks(number, packed)));
+    void tell(List<LocalWitness> witnesses, long patienceNanos) {
+      for (LocalWitness witness : witnesses) {
+        if (!told.contains(witness)) {
+          told.add(witness);
+        }
+        exchange.send(witness, new ShardMessage.HoldMarks(number, told.indexOf(witness), packed));
+      }
+      cancelTimer();
+      timer = loop.schedule(patienceNanos, this::repeat);
+    }
+
+    void repeat() {
+      List<LocalWitness> witnesses = apart(group);
+      // Nothing that waits will run once its shard is closed.
+      if (witnesses.isEmpty() || marks.stream().allMatch(it -> it.shard().closed())) {
+        end();
+      } else {
+        tell(witnesses, REPEAT_NANOS);
+      }
+    }
+
+    private void cancelTimer() {
+      if (timer != null) {
+        timer.cancel();
+      }
     }
 
     void end() {
+      cancelTimer();
       over = true;
       open.remove(number);
       marks.forEach(it -> it.shard().witnesses().witnessed(it.mark()));

@@ -149,12 +149,12 @@ final class WitnessedCommitTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 20", "3, " + BRIEF_MS})
-  void anyOneWitnessWillDo(int silent, int withinMs) {
+  @ValueSource(ints = {0, 1, 2, 3})
+  void anyOneWitnessWillDoAndIsSoonTold(int hearing) {
     Region it = new Region(5);
-    it.mute(it.others().subList(0, silent));
+    it.mute(it.others().stream().filter(node -> node != it.others().get(hearing)).toList());
     List<Answer> answers = it.append(2);
-    it.world.runForMs(withinMs);
+    it.world.runForMs(20);
 
     assertThat(answers).singleElement().isInstanceOf(Answer.Confirmed.class);
   }
@@ -172,6 +172,18 @@ final class WitnessedCommitTest {
     it.cluster.links().remove(cut);
     it.world.runForMs(BRIEF_MS);
     assertThat(answers).singleElement().isInstanceOf(Answer.Confirmed.class);
+  }
+
+  @Test
+  void aCommitUsuallyTellsOneWitness() {
+    Region it = new Region(9);
+    List<String> messages = new ArrayList<>();
+    it.world.traceTo(messages::add);
+    for (int i = 0; i < 100; i++) {
+      assertThat(it.answer(it.append(2 + i))).isInstanceOf(Answer.Confirmed.class);
+    }
+
+    assertThat(messages).filteredOn(line -> line.contains("HoldMarks")).hasSizeBetween(100, 120);
   }
 
   @Test
