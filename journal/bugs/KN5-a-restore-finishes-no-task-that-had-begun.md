@@ -1,7 +1,5 @@
 # KN5. A restore finishes no task that had begun
 
-**Partly fixed.** [A fix is left to try](../replaced-tests.md#is-a-fix-left-to-try).
-
 **Fixed** for a whole cluster, whose backup is [one cut](../consistent-cut.md) and whose restore finishes every task. For one region that comes back from a backup, what is left is a limit.
 
 **Found by** A reading of the project's own records.
@@ -25,10 +23,20 @@ The seeds of `--kind backups` show that, and `HalfRestoredTest#aTaskThatHadMadeI
 | --- | --- | --- |
 | has heard from another actor, even one that survived, or was called by a task | listed | Each answer would have to name its actor's era, in the log and on the wire. |
 | belongs to an actor that went back beside survivors | listed, if the backup has its mark | Its callees did not go back with it, so [finishing could make gold](../one-way-back.md#why-a-restore-finishes-no-task). |
-| ended between the backup and the loss | perhaps half undone, and **not listed** | Nothing is left to find it by: its steps are deleted when it ends, and its outcome after 20 minutes. Each callee would have to keep a record for a week, as for [a trade](../trades.md#a-lost-region). |
+| ended between the backup and the loss | perhaps half undone, and named by its actors | Its updates are on no copy that is left. |
+| of a lost actor, and had only just updated a survivor, or only multi-instance ones | **not named** | The survivor hears who updated it with the release of the outcome, which a multi-instance actor gets in the task's own region. Each call would have to name its task's actor. |
 
 All come of updates that are on no copy that is left. A promotion avoids them.
 
+**Naming them** An ended task left nothing to find it by. Now its actor and each other that it updates keep the time at which they last met, for a week (`TaskPartner`). The restore names each such pair of which one goes back to before that time.
+It errs towards naming: a task of the 10 s before the backup is named too, and so is one whose only update is undone.
+
+| what is kept | verdict, by reasoning |
+| --- | --- |
+| A record of each task, as for [a trade](../trades.md#a-lost-region) | A million players with a task a minute leave 10¹⁰ rows a week, in every backup too. |
+| The same in a ring | The busiest actors' partners would go unnamed. |
+| **One row for each pair, overwritten** | It grows with the pairs. An update of another actor costs two more small rows, in batches that were written anyway, and no message. An actor that has had a task or a keyed call takes one more scan to move. |
+
 **Test** `SurvivingTaskTest`. Three cases fail without the fix, and two without its conditions. On three real regions, 40 payments to players of a dead region were all finished, once each, within 40 s of its restore.
 
-**Test of what is left** `SurvivingTaskTest#oneThatHadEndedKeepsItsUpdateOfASurvivorAndLosesThatOfAnActorThatWentBack`.
+**Test of what is left** `SurvivingTaskTest#oneThatHadEndedKeepsItsUpdateOfASurvivorAndLosesThatOfAnActorThatWentBack`, and `#theRestoreNamesATaskOfALostActor…`.

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * One attempt to recover the lost regions actor by actor, from whatever backups there are. No actor
@@ -26,7 +27,7 @@ final class ActorRestore {
   private final Erasures erasures;
   private final boolean acceptsLoss;
   private final Consumer<String> progress;
-  private final TradeLedger trades = new TradeLedger();
+  private final TradeLedger trades;
   private Tally tally = Tally.NONE;
 
   /**
@@ -45,6 +46,19 @@ final class ActorRestore {
     this.erasures = erasures;
     this.acceptsLoss = acceptsLoss;
     this.progress = progress;
+    Stream<Instant> starts = backups.used().stream().map(it -> it.manifest().startedAt());
+    Instant earliest =
+        Stream.concat(starts, Stream.of(lostSince())).min(Instant::compareTo).orElseThrow();
+    this.trades = new TradeLedger(new TornTasks(earliest));
+  }
+
+  /** The earliest of the lost regions' latest backups. */
+  private Instant lostSince() {
+    return Collections.min(latestStarts().stream().map(it -> it.orElse(Instant.EPOCH)).toList());
+  }
+
+  private List<Optional<Instant>> latestStarts() {
+    return LostRegions.open(frozen).stream().map(backups::latestStart).toList();
   }
 
   CompletableFuture<Tally> run() {
@@ -86,11 +100,10 @@ final class ActorRestore {
    * has no backup has been given up, and a new cluster has fenced the old one by now.
    */
   private CompletableFuture<Void> checkTrades() {
-    List<Optional<Instant>> backedUp =
-        LostRegions.open(frozen).stream().map(backups::latestStart).toList();
-    Instant earliest =
-        Collections.min(backedUp.stream().map(it -> it.orElse(Instant.EPOCH)).toList());
-    if (acceptsLoss || frozen.awaitsDirectory() || backedUp.stream().allMatch(Optional::isEmpty)) {
+    Instant earliest = lostSince();
+    if (acceptsLoss
+        || frozen.awaitsDirectory()
+        || latestStarts().stream().allMatch(Optional::isEmpty)) {
       trades.gaps().since(earliest).forEach(progress);
       return CompletableFuture.completedFuture(null);
     }

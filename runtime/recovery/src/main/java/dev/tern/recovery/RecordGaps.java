@@ -13,7 +13,7 @@ import java.util.TreeMap;
 /** Finds the actors whose records of trades made room for later ones, and are in no backup. */
 final class RecordGaps {
   /** For the clocks of the operator and of a coordinator, and for the time that a trade takes. */
-  private static final long SLACK_MS = 10_000;
+  static final long SLACK_MS = 10_000;
 
   /** By keeper and number, the trades of which a record was found. */
   private final Map<ActorId, NavigableMap<Long, TradeRecord>> found = new LinkedHashMap<>();

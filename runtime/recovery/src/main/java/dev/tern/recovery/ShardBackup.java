@@ -25,6 +25,7 @@ import dev.tern.core.shard.ExpiryTerms;
 import dev.tern.core.shard.ShardMeta;
 import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.shard.StoredOutcome;
+import dev.tern.core.shard.TaskPartner;
 import dev.tern.core.state.LiveState;
 import dev.tern.core.state.StoredState;
 import dev.tern.core.store.Store;
@@ -171,7 +172,8 @@ final class ShardBackup {
         || (whole && Arrays.equals(row.key(), StoreKeys.image(StoreKeys.Role.COPY, actor)))) {
       return LiveState.isIn(row.value());
     }
-    return row.key()[0] != StoreKeys.memories()[0] || RemainsSearch.holdsResult(row.value());
+    boolean isOutcome = row.key()[0] == StoreKeys.memories()[0] || StoreKeys.isTrade(row.key());
+    return !isOutcome || RemainsSearch.holdsResult(row.value());
   }
 
   /** It changes with each step of an erasure in the shard. */
@@ -279,11 +281,22 @@ final class ShardBackup {
   }
 
   Stream<Store.Entry> tradeRecords() {
-    return under(StoreKeys.trades());
+    return under(StoreKeys.trades()).filter(it -> !StoreKeys.isTaskPartner(it.key()));
   }
 
   Stream<Store.Entry> tradeRecords(ActorId actor) {
+    return records(actor).filter(it -> !StoreKeys.isTaskPartner(it.key()));
+  }
+
+  /** Those of its trades, and of its partners in tasks. */
+  Stream<Store.Entry> records(ActorId actor) {
     return under(StoreKeys.trades(actor));
+  }
+
+  Stream<TaskPartner> taskPartners() {
+    return under(StoreKeys.trades())
+        .filter(it -> StoreKeys.isTaskPartner(it.key()))
+        .map(TaskPartner::read);
   }
 
   StoredTrades trades(ActorId held) {

@@ -163,6 +163,7 @@ final class ShardRestore {
       boolean beforeAny =
           givenUp.stream().noneMatch(it -> it.predates(reading.manifest().topology()));
       reading.snapshot().tradeRecords().forEach(beforeAny ? trades::addOfEveryBranch : trades::add);
+      reading.snapshot().taskPartners().forEach(trades.tasks()::add);
     }
     if (givenUp.isEmpty()) {
       return completedFuture(null);
@@ -210,11 +211,28 @@ final class ShardRestore {
   CompletableFuture<Restore.Tally> carryOut(TradeLedger trades, Erasures erasures) {
     return plan(trades, erasures)
         .thenRun(() -> trades.reportDoubts(shard, missedTrades, progress))
+        .thenRun(() -> report(trades.tasks()))
         .thenCompose(_ -> ShardSweep.together(survivors, this::installActors))
         .thenCompose(_ -> ShardSweep.together(survivors, this::installTraders))
         .thenCompose(_ -> ShardSweep.together(survivors, this::settleCopies))
         .thenCompose(_ -> ShardSweep.together(survivors, this::installPointers))
         .thenApply(_ -> tally);
+  }
+
+  /**
+   * A survivor's first generations go unreported, as does an actor that only a lost region knew.
+   */
+  private void report(TornTasks tasks) {
+    for (ActorId actor : tasks.partnersIn(shard)) {
+      boolean goesBack =
+          dossiers.get(actor) instanceof Dossier known
+              ? RestoreDecision.of(topology, known.living, known.past)
+                  instanceof RestoreDecision.Stranded
+              : !tasks.isKeptBySurvivor(actor);
+      if (goesBack) {
+        tasks.report(actor).forEach(progress);
+      }
+    }
   }
 
   /** In place of {@link #carryOut}: names the actors that it would leave without some parts. */
@@ -330,7 +348,7 @@ final class ShardRestore {
         Witness home = homeFor(saved);
         Location at = lastKnown.restoredIn(home.region.id(), topology.era());
         saved.snapshot().outcomes(saved.sighting(), at.era()).forEach(home.memories::add);
-        saved.snapshot().tradeRecords(actor).forEach(home.memories::add);
+        saved.snapshot().records(actor).forEach(home.memories::add);
         revive(saved, home, at, trades);
         home.copies.addAll(copiesToSettle(dossier));
         tally = tally.plus(new Restore.Tally(1, 0, 0));

@@ -9,6 +9,7 @@ import dev.tern.core.recovery.RecoveryRequest;
 import dev.tern.core.recovery.RecoveryResponse;
 import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.shard.StoredOutcome;
+import dev.tern.core.shard.TaskPartner;
 import dev.tern.core.store.Store;
 import dev.tern.core.trade.TradeRecord;
 import java.util.ArrayList;
@@ -67,6 +68,13 @@ final class TradeLedger {
 
   private final RecordGaps gaps = new RecordGaps();
 
+  /** Their records lie among those of trades. */
+  private final TornTasks tasks;
+
+  TradeLedger(TornTasks tasks) {
+    this.tasks = tasks;
+  }
+
   /** Adds what the surviving regions have in one shard, once no actor can move between them. */
   CompletableFuture<Void> askSurvivors(
       RecoveryClient client, Topology topology, int shard, Erasures erasures) {
@@ -91,6 +99,8 @@ final class TradeLedger {
   private void take(Store.Entry row, Erasures erasures) {
     if (StoreKeys.isErasure(row.key())) {
       erasures.addFromSurvivor(Erasure.read(row.value()));
+    } else if (StoreKeys.isTaskPartner(row.key())) {
+      tasks.addFromSurvivor(TaskPartner.read(row));
     } else {
       add(row);
     }
@@ -188,6 +198,10 @@ final class TradeLedger {
     return of(actor.shard()).getOrDefault(actor, List.of()).stream()
         .sorted(Comparator.comparing(it -> it.shareOf(actor), IN_TURN))
         .toList();
+  }
+
+  TornTasks tasks() {
+    return tasks;
   }
 
   RecordGaps gaps() {

@@ -180,6 +180,29 @@ final class SurvivingTaskTest {
     assertThat(tags("ana")).containsExactly(-1);
     assertThat(tags("bo")).isEmpty();
     assertThat(drill.cluster.count(HostStats.Event.TASK_STUCK)).isZero();
+    assertThat(halfUndone()).singleElement().asString().contains("'ana' and 'bo'");
+  }
+
+  /** Cy's record must leave the south with cy. Nobody else knows of dee, nor of her task. */
+  @Test
+  void theRestoreNamesATaskOfALostActorAnHourLaterButNoneFromBeforeTheBackup() {
+    drill.call("east", PAY_BO);
+    drill.world.runForMs(20_000);
+    BackupFolder backup = drill.backUp(folder);
+    drill.call("south", CoinJarRef.Requests.pay("dee", 2, "dee", "cy"));
+    drill.world.runForMs(3_600_000);
+    drill.call("west", CoinJarRef.Requests.note("cy", 0).withMoveHere());
+    drill.call("west", CoinJarRef.Requests.pay("eve", 3, "eve", "ana"));
+    drill.world.runForMs(2000);
+    drill.region("south").destroy();
+
+    restore(backup);
+
+    assertThat(halfUndone()).singleElement().asString().contains("'cy' and 'dee'");
+  }
+
+  private List<String> halfUndone() {
+    return drill.restoreProgress.stream().filter(it -> it.contains("half undone")).toList();
   }
 
   private void restore(BackupFolder backup) {

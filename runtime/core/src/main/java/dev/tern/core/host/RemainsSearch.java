@@ -78,7 +78,7 @@ public final class RemainsSearch {
         unread.add(
             new RowKind(
                 prefix,
-                _ -> true,
+                StoreKeys.isTrade(prefix) ? RemainsSearch::holdsResult : _ -> true,
                 "records of recent updates or trades, which expire in about a week at most"));
       }
     }

@@ -92,6 +92,10 @@ public record ShardEnvelope(int from, int to, int shard, CommitStamp postmark, S
       case Release it -> {
         it.id().write(begin(47, it, out));
         out.writeBoolean(it.atCopy()).writeVarLong(it.hopsLeft());
+        out.writeBoolean(it.updatedBy() != null);
+        if (it.updatedBy() instanceof ActorId partner) {
+          partner.write(out);
+        }
       }
       case ShardMessage.Offences it -> out.writeByte(90).writeBytes(it.packed());
       case Moved it -> writeMoved(it, out.writeByte(3));
@@ -251,7 +255,13 @@ public record ShardEnvelope(int from, int to, int shard, CommitStamp postmark, S
               AnswerCodec.read(in),
               in.readBoolean() ? UpdateReceipt.read(in) : null);
       case 60 -> new Marks(in.readList(CommitMarkMessage::read));
-      case 47 -> new Release(ActorId.read(in), CallId.read(in), in.readBoolean(), in.readVarInt());
+      case 47 ->
+          new Release(
+              ActorId.read(in),
+              CallId.read(in),
+              in.readBoolean(),
+              in.readVarInt(),
+              in.readBoolean() ? ActorId.read(in) : null);
       case 50 ->
           new ShardMessage.Glance(
               ActorId.read(in),

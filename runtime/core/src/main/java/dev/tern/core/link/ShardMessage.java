@@ -63,8 +63,15 @@ public sealed interface ShardMessage {
    *
    * @param atCopy whether the receiving region's copy has the outcome, and not the actor's home
    * @param hopsLeft how many more pointers it may follow
+   * @param updatedBy the task's actor, if that is another and the update was confirmed
    */
-  record Release(ActorId actor, CallId id, boolean atCopy, int hopsLeft) implements AboutActor {}
+  record Release(
+      ActorId actor, CallId id, boolean atCopy, int hopsLeft, @Nullable ActorId updatedBy)
+      implements AboutActor {
+    public Release forwarded() {
+      return new Release(actor, id, atCopy, hopsLeft - 1, updatedBy);
+    }
+  }
 
   /** An await from a topic to the topic in its actor's region, or a change on the way back. */
   record Watching(ActorId actor, CallMessage message) implements AboutActor {}

@@ -2,7 +2,6 @@ package dev.tern.core.ownership;
 
 import dev.tern.core.ActorId;
 import dev.tern.core.directory.Location;
-import dev.tern.core.effects.ActorEffects;
 import dev.tern.core.link.Backoff;
 import dev.tern.core.link.ShardMessage;
 import dev.tern.core.sequencer.Sequencer;
@@ -87,7 +86,7 @@ final class Handover {
   }
 
   private void gather() {
-    if (resident.affairs() instanceof ActorEffects it && it.storesTrades()) {
+    if (resident.mayHaveRecords()) {
       sendMemories(StoreKeys.trades(id));
     } else if (resident.hasMemories()) {
       sendMemories(StoreKeys.memories(id));

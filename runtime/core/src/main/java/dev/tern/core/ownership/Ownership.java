@@ -23,6 +23,7 @@ import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.ShardClock;
 import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.shard.StoredOutcome;
+import dev.tern.core.shard.TaskPartner;
 import dev.tern.core.shard.TaskStorage;
 import dev.tern.core.shard.WakePacer;
 import dev.tern.core.state.LiveState;
@@ -136,9 +137,7 @@ public final class Ownership {
       case ShardMessage.Glance it ->
           visitInTurn(from, it, home -> transfers.receive(home, from, it));
       case Release it when it.atCopy() ->
-          shard
-              .outcomes()
-              .release(StoreKeys.memory(it.actor(), shard.host().cluster().region(), it.id()));
+          release(it, StoreKeys.memory(it.actor(), shard.host().cluster().region(), it.id()));
       case Release it -> visit(it.actor(), home -> release(home, it));
       case Bequest it -> inherit(from, it);
       case Bequeathed it -> {
@@ -307,9 +306,16 @@ public final class Ownership {
 
   private void release(OwnershipRecord home, Release it) {
     if (home.occupied()) {
-      shard.outcomes().release(StoreKeys.outcome(it.actor(), home.location().era(), it.id()));
+      release(it, StoreKeys.outcome(it.actor(), home.location().era(), it.id()));
     } else if (home.region() != 0 && it.hopsLeft() > 0) {
-      shard.send(home.region(), new Release(it.actor(), it.id(), false, it.hopsLeft() - 1));
+      shard.send(home.region(), it.forwarded());
+    }
+  }
+
+  private void release(Release it, byte[] key) {
+    shard.outcomes().release(key);
+    if (it.updatedBy() instanceof ActorId partner) {
+      TaskPartner.keep(shard, it.actor(), partner);
     }
   }
 

@@ -220,6 +220,23 @@ public final class StoreKeys {
         .toBytes();
   }
 
+  /** The key of a {@link TaskPartner}. It lies among the keeper's trades, and is longer. */
+  static byte[] taskPartner(ActorId keeper, ActorId partner) {
+    Output key = start(TRADE, keeper).writeVarLong(0);
+    partner.write(key);
+    return key.toBytes();
+  }
+
+  public static boolean isTaskPartner(byte[] key) {
+    return isTrade(key) && afterActor(key).remaining() > 1 + Integer.BYTES;
+  }
+
+  static ActorId partnerOf(byte[] key) {
+    Input in = afterActor(key);
+    in.readVarLong();
+    return ActorId.read(in);
+  }
+
   public static byte[] trades(ActorId actor) {
     return start(TRADE, actor).toBytes();
   }

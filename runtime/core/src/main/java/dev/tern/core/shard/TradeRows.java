@@ -6,8 +6,9 @@ import java.util.HashSet;
 import java.util.Set;
 
 /**
- * A shard's records of trades. They have the form of outcomes, and move as those do. But no call
- * reads them and they last a week, so they are in no filter, and are swept far less often.
+ * A shard's records of trades and of {@link TaskPartner}s. They have the form of outcomes, and move
+ * as those do. But no call reads them and they last a week, so they are in no filter, and are swept
+ * far less often.
  */
 public final class TradeRows {
   /** An actor's next record takes the place of its oldest, which bounds its move and its backup. */

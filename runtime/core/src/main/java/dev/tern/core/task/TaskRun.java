@@ -81,7 +81,7 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run, TimeLimits.Run {
     this.failures = new TaskFailures(shard, attempt);
     this.log = log;
     this.exposures = new InDoubtUpdates(log);
-    this.releases = new OutcomeReleaser(shard, exposures);
+    this.releases = new OutcomeReleaser(shard, attempt.call().actor(), exposures);
     this.code =
         new TaskCalls(shard.host().loop(), caller, catalog, log, attempt, this::asked, failures);
     this.beganMs = shard.host().loop().millis();
