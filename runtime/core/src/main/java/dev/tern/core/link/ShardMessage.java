@@ -24,6 +24,7 @@ public sealed interface ShardMessage {
         || this instanceof Received
         || this instanceof Unused
         || this instanceof LastClaim
+        || this instanceof LinkProbed
         || this instanceof Results;
   }
 

@@ -15,6 +15,7 @@ import dev.tern.core.link.ShardMessage.LinkProbe;
 import dev.tern.core.link.ShardMessage.Push;
 import dev.tern.core.link.ShardMessage.Step;
 import dev.tern.core.link.ShardMessage.Subscribe;
+import dev.tern.core.port.Loop;
 import dev.tern.core.shard.HostStats;
 import dev.tern.core.shard.SendPacer;
 import dev.tern.core.shard.Shard;
@@ -472,8 +473,12 @@ public final class CopyReplicator {
   private void probeIfLarge(CopyProgress follower, long pushedBytes) {
     if (pushedBytes > LIGHT_BYTES && follower.region != shard.host().cluster().region()) {
       long ticket = shard.nextTicket();
+      Loop loop = shard.host().loop();
       shard.afterCommit(
-          () -> follower.window.sent(ticket, pushedBytes, shard.host().loop().millis()));
+          () -> {
+            PushWindow.Sent sent = follower.window.sent(ticket, pushedBytes, loop.millis());
+            shard.host().standby().gate().whenSafe(() -> sent.passedGate(loop.millis()), () -> {});
+          });
       send(follower, new LinkProbe(id, ticket), 0);
     }
   }

@@ -20,7 +20,23 @@ final class PushWindow {
   /** A push that went more slowly than this met an outage, and needs no rest after it. */
   private static final int LEAST_BYTES_A_MS = 100;
 
-  private record Sent(long ticket, long atMs) {}
+  /** A push that has waited longer for the standby counts as on the link, which that may share. */
+  private static final int AT_GATE_MS = 1000;
+
+  /** A push, timed from when it passed the standby's gate. */
+  static final class Sent {
+    private final long ticket;
+    private long leftAtMs;
+
+    private Sent(long ticket, long nowMs) {
+      this.ticket = ticket;
+      this.leftAtMs = nowMs + AT_GATE_MS;
+    }
+
+    void passedGate(long nowMs) {
+      leftAtMs = nowMs;
+    }
+  }
 
   private final ArrayDeque<Sent> underWay = new ArrayDeque<>(0);
   private boolean lastWasSlow;
@@ -39,10 +55,10 @@ final class PushWindow {
   boolean isShut(long nowMs) {
     return isEmpty()
         ? nowMs < restsUntilMs
-        : lastWasSlow || nowMs - underWay.element().atMs() > SLOW_MS;
+        : lastWasSlow || nowMs - underWay.element().leftAtMs > SLOW_MS;
   }
 
-  void sent(long ticket, long bytes, long nowMs) {
+  Sent sent(long ticket, long bytes, long nowMs) {
     if (isEmpty()) {
       busySinceMs = nowMs;
       busyBytes = 0;
@@ -50,6 +66,7 @@ final class PushWindow {
     busyBytes += bytes;
     underWay.add(new Sent(ticket, nowMs));
     probedAtMs = nowMs;
+    return underWay.getLast();
   }
 
   /** Whether to repeat the {@link #lastTicket}'s probe now, in case it was lost. */
@@ -60,12 +77,12 @@ final class PushWindow {
   }
 
   long lastTicket() {
-    return underWay.getLast().ticket();
+    return underWay.getLast().ticket;
   }
 
   void probed(long ticket, long nowMs) {
-    while (!isEmpty() && underWay.element().ticket() <= ticket) {
-      long tookMs = nowMs - underWay.remove().atMs();
+    while (!isEmpty() && underWay.element().ticket <= ticket) {
+      long tookMs = nowMs - underWay.remove().leftAtMs;
       lastWasSlow = tookMs > SLOW_MS;
       if (tookMs > SILENCING_MS && busyBytes >= LEAST_BYTES_A_MS * (nowMs - busySinceMs)) {
         restsUntilMs = nowMs + Math.clamp(tookMs / 2, LEAST_REST_MS, 2 * LEAST_REST_MS);
