@@ -474,7 +474,7 @@ final class BatchOrderer {
     memory.ordered(batch.count(), done.allocatedBytes());
     sharedKeys.ordered(done.batch);
     sharedKeys.adopt(done.keys, done.from.region);
-    verdicts.add(done.from, done.page(), done.runs());
+    verdicts.add(done.from, batch, done.page(), done.runs());
     ordered.add(new FairBatchScheduler.Turn(done.from, batch));
     orderedUpdates += batch.count();
     orderedBytes += batch.bytes().length;

@@ -20,15 +20,12 @@ import org.jspecify.annotations.Nullable;
  * Makes a sequencer's verdicts durable ahead of the save that confirms them, so that no one commit
  * is large. They count only once a saved header's position covers them.
  *
- * <p>Pages go into this shard's outbox. But those of a busy region go to that region's own store,
- * and only their bare ranges are logged here. The save then waits until the region has stored them,
+ * <p>Pages go into this shard's outbox. But while a busy region has a backlog, or this store
+ * lags, they go to that region's own store, and only their bare ranges are logged here. The save then waits until the region has stored them,
  * or else until they are logged here after all. So no crash loses a confirmed result.
  */
 final class UnsavedVerdicts {
-  /**
-   * A region is busy if it gets so many full pages in one save. Its verdicts then take a round trip
-   * longer.
-   */
+  /** A region is busy if it gets so many full pages in one save. */
   private static final int BUSY_PAGES = 16;
 
   /** So many take no longer to store than any call does. */
@@ -78,6 +75,9 @@ final class UnsavedVerdicts {
     private final List<VerdictPage> filling = new ArrayList<>(0);
     private int fillingBytes;
 
+    /** Whether any has waited so long, or would for this store, that a round trip adds little. */
+    private boolean late;
+
     /** How many pages are durable nowhere, and too large to go with the save. */
     private int unsecured;
   }
@@ -123,8 +123,8 @@ final class UnsavedVerdicts {
         && window.mostlyEmpty();
   }
 
-  /** Takes the verdicts that follow on from a region's last. */
-  void add(CopyProgress to, VerdictPage verdicts, int runs) {
+  /** Takes the verdicts on a batch, which follow on from its region's last. */
+  void add(CopyProgress to, UpdateBatch batch, VerdictPage verdicts, int runs) {
     Pages pages = to.unsaved;
     pages.filling.add(verdicts);
     pages.fillingBytes += verdicts.weightBytes();
@@ -133,7 +133,9 @@ final class UnsavedVerdicts {
     pages.runs += runs;
     if (pages.fillingBytes >= pageBytes()) {
       Page page = close(to);
-      to.storesResults = (to.storesResults || isBusy(pages)) && !stoodStill && send(page);
+      pages.late = pages.late || window.full() || isLate(batch);
+      to.storesResults =
+          (to.storesResults || (isBusy(pages) && pages.late)) && !stoodStill && send(page);
       if (!to.storesResults) {
         log(page);
       }
@@ -147,7 +149,7 @@ final class UnsavedVerdicts {
       if (!to.unsaved.filling.isEmpty()) {
         close(to);
       }
-      to.storesResults &= isBusy(to.unsaved);
+      to.storesResults &= isBusy(to.unsaved) && to.unsaved.late;
       if (!to.unsaved.closed.isEmpty()) {
         to.saving = to.unsaved;
         to.unsaved = new Pages();
@@ -238,6 +240,11 @@ final class UnsavedVerdicts {
 
   private boolean isBusy(Pages pages) {
     return pages.weightBytes > (long) BUSY_PAGES * pageBytes();
+  }
+
+  private boolean isLate(UpdateBatch batch) {
+    long ageMs = shard.host().regionClock().nowMs() - batch.cursor().next().wallMs();
+    return ageMs >= shard.host().thresholds().resultsAheadAfterMs();
   }
 
   private int pageBytes() {

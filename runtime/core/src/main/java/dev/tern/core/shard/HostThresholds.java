@@ -50,6 +50,14 @@ public record HostThresholds(
     return offloadedUpdates / 2;
   }
 
+  /**
+   * A busy region whose updates are ordered so long after they were made stores its own results.
+   * That takes a round trip, which prompter ones cannot spare. With smaller pages it always does.
+   */
+  public long resultsAheadAfterMs() {
+    return verdictPageBytes < DEFAULTS.verdictPageBytes ? Long.MIN_VALUE : 2000;
+  }
+
   public HostThresholds withOffloadedUpdates(int updates) {
     return new HostThresholds(commitBytes, verdictPageBytes, pushBytes, updates, stagedPieceBytes);
   }

@@ -12,8 +12,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A busy region stores its own results, and its sequencer logs only their ranges. */
 final class StoredResultsTest {
+  /** With pages smaller than usual, it does so even with no backlog. */
   private final ArenaCluster arena =
-      new ArenaCluster(1L << 30, HostThresholds.DEFAULTS.withOffloadedUpdates(16));
+      new ArenaCluster(1L << 30, new HostThresholds(4 << 20, 31 << 10, 60 << 10, 16, 128 << 10));
 
   @Test
   void mostResultsAreNeverInTheSequencersLog() {
