@@ -20,9 +20,10 @@ import org.jspecify.annotations.Nullable;
  * Makes a sequencer's verdicts durable ahead of the save that confirms them, so that no one commit
  * is large. They count only once a saved header's position covers them.
  *
- * <p>Pages go into this shard's outbox. But while a busy region has a backlog, or this store
- * lags, they go to that region's own store, and only their bare ranges are logged here. The save then waits until the region has stored them,
- * or else until they are logged here after all. So no crash loses a confirmed result.
+ * <p>Pages go into this shard's outbox. But while a busy region has a backlog, or this store lags,
+ * they go to that region's own store, and only their bare ranges are logged here. The save then
+ * waits until the region has stored them, or else until they are logged here after all. So no crash
+ * loses a confirmed result.
  */
 final class UnsavedVerdicts {
   /** A region is busy if it gets so many full pages in one save. */
@@ -117,10 +118,7 @@ final class UnsavedVerdicts {
    * that is alone is left to its own window.
    */
   boolean mustGiveWay(CopyProgress to, int bytes) {
-    return bytes > FEW_BYTES
-        && !to.storesResults
-        && shard.pipeline().addVerdicts(bytes)
-        && window.mostlyEmpty();
+    return bytes > FEW_BYTES && !to.storesResults && shard.pipeline().addVerdicts(bytes, window);
   }
 
   /** Takes the verdicts on a batch, which follow on from its region's last. */

@@ -109,12 +109,13 @@ public final class CommitPipeline {
 
   /**
    * Counts verdicts until the open commit is confirmed. Returns whether all the sequencers here
-   * together now have so many on their way that other calls wait behind them.
+   * together now have so many on their way that other calls wait behind them, unless most are in
+   * this one's own window.
    */
-  public boolean addVerdicts(int bytes) {
+  public boolean addVerdicts(int bytes, WriteWindow own) {
     openVerdictBytes += bytes;
     verdicts.written(bytes, host.loop().millis());
-    return verdicts.full();
+    return verdicts.full() && !verdicts.isMostlyOf(own);
   }
 
   /** Says that a {@link WitnessWait} may be over. */

@@ -31,7 +31,12 @@ public final class WriteWindow {
     return writtenBytes - confirmedBytes > limitBytes;
   }
 
-  public boolean mostlyEmpty() {
+  /** Whether most of what is on its way is also that of another window. */
+  boolean isMostlyOf(WriteWindow part) {
+    return 2 * (part.writtenBytes - part.confirmedBytes) > writtenBytes - confirmedBytes;
+  }
+
+  private boolean mostlyEmpty() {
     return writtenBytes - confirmedBytes <= limitBytes / 4;
   }
 
