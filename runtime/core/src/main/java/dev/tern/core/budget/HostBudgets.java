@@ -29,6 +29,7 @@ import dev.tern.core.Check;
  * @param unconfirmed bounds the writes that wait for the store; beyond it updates are refused
  * @param tracking bounds the tracks that wait, and the verdicts on their way to clients; beyond it
  *     tracks are dropped
+ * @param keptResults bounds the results that copies have yet to write a second time; beyond it they do
  * @param taskMarks bounds the tasks that are unfinished; beyond it new ones are refused
  * @param ticking bounds the actors that ticks and timers keep awake; beyond it they get alarms
  * @param waking bounds the actors that are being woken for their alarms and outboxes
@@ -60,6 +61,7 @@ public record HostBudgets(
     ByteBudget inboxes,
     ByteBudget unconfirmed,
     ByteBudget tracking,
+    ByteBudget keptResults,
     ByteBudget taskMarks,
     ByteBudget ticking,
     ByteBudget waking,
@@ -113,6 +115,7 @@ public record HostBudgets(
         /* inboxes= */ pool.share(4, working),
         /* unconfirmed= */ pool.share(7, working, TIMES_A_WRITE_IS_HELD),
         /* tracking= */ pool.share(1, BURST_BYTES),
+        /* keptResults= */ pool.share(0, memory / 2),
         /* taskMarks= */ pool.share(1, Math.max(memory / 8, LEAST_TASK_MARK_BYTES)),
         /* ticking= */ pool.share(1, memory / 3),
         /* waking= */ pool.share(1, memory / 8),

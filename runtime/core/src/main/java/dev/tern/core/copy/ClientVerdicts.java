@@ -12,6 +12,9 @@ import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -86,6 +89,9 @@ final class ClientVerdicts {
 
   /** The first numbers of the runs and ranges that stay in the header, once there are such. */
   private @Nullable LongSortedSet pinned;
+
+  /** By their first numbers, the runs that the {@link KeptResults} store. They are not saved. */
+  private @Nullable NavigableMap<Long, VerdictRun> aside;
 
   /** The {@link InheritedReceipts#judgingTimeS} of its opening, or 0 before disk format 7. */
   private long openedAtS;
@@ -210,6 +216,32 @@ final class ClientVerdicts {
         && InheritedReceipts.recent(issuedAtS, openedAtS);
   }
 
+  boolean hasHeard(VerdictRun run) {
+    return run.end() <= floor;
+  }
+
+  /** Holds a confirmed run that has been recorded, and leaves it out of what is saved. */
+  void keepAside(VerdictRun run) {
+    runs.list().reversed().remove(run);
+    aside = aside == null ? new TreeMap<>() : aside;
+    aside.put(run.start(), run);
+  }
+
+  /** Has such a run saved as any other, and says so, unless its client has heard it. */
+  boolean takeBack(VerdictRun run) {
+    if (aside != null && aside.remove(run.start()) != null && aside.isEmpty()) {
+      aside = null;
+    }
+    if (!hasHeard(run)) {
+      runs.add(run);
+    }
+    return !hasHeard(run);
+  }
+
+  boolean hasRunsAside() {
+    return aside != null;
+  }
+
   boolean hasArchived() {
     return !archivedConfirmations.isEmpty() || !archivedOthers.isEmpty();
   }
@@ -221,6 +253,11 @@ final class ClientVerdicts {
 
   /** The run of a number, among the account's own and those that were read from the archive. */
   @Nullable VerdictRun holding(long number, @Nullable VerdictRuns archived) {
+    if (aside != null
+        && aside.floorEntry(number) instanceof Map.Entry<Long, VerdictRun> kept
+        && number < kept.getValue().end()) {
+      return kept.getValue();
+    }
     VerdictRun run = runs.holding(number);
     return run != null || archived == null ? run : archived.holding(number);
   }
@@ -241,7 +278,7 @@ final class ClientVerdicts {
 
   /** Whether its client has been silent for a term, and has no update queued. */
   boolean closing(long nowS, long lowestQueued) {
-    return expiresAtS < nowS && lowestQueued == NONE;
+    return expiresAtS < nowS && lowestQueued == NONE && aside == null;
   }
 
   /** The account's own runs that its client has not said it has heard. */

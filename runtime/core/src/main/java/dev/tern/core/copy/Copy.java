@@ -117,7 +117,7 @@ public final class Copy extends Activation {
             queues,
             readings,
             new CopyRuns(shard, id));
-    results = new StoredResults(shard, this);
+    results = new StoredResults(shard, this, numbered);
     floor = new ViewFloor(shard, id, this::floorIsHeld);
     pushed =
         new PushedState(
@@ -129,7 +129,7 @@ public final class Copy extends Activation {
             journal,
             view,
             saves,
-            page -> receipts.decide(results.whole(page)));
+            page -> results.confirm(page, receipts::decide));
     pushes = new PushReceiver(shard, id, prefix, pushed, journal, subscription, saves);
     anteroom =
         new HeldCalls(
@@ -371,6 +371,7 @@ public final class Copy extends Activation {
    */
   public boolean drained() {
     return loaded()
+        && !results.anyKept()
         && ((journal.isEmpty() && saves.clean()) || receipts.noneIssuedBeyond(savedVerdicts));
   }
 
@@ -428,7 +429,7 @@ public final class Copy extends Activation {
   @Override
   protected void restoreEntry(byte[] entry) {
     if (StoredResults.isEntry(entry)) {
-      results.restore(entry);
+      results.restore(entry, savedVerdicts);
       return;
     }
     UpdateBatch batch = UpdateBatch.of(entry);
@@ -463,6 +464,7 @@ public final class Copy extends Activation {
   protected boolean unfinished() {
     return !journal.isEmpty()
         || !pushed.allShown()
+        || results.anyKept()
         || subscription.awaited()
         || !gate.isEmpty()
         || !anteroom.isEmpty()
@@ -473,6 +475,7 @@ public final class Copy extends Activation {
   protected boolean patient() {
     return journal.isShort()
         && view.needsNoVisit()
+        && !results.anyKept()
         && !subscription.awaited()
         && gate.isEmpty()
         && anteroom.isEmpty()
@@ -501,12 +504,15 @@ public final class Copy extends Activation {
     journal.pursue(nowMs, subscription.reachable());
     view.pursue(nowMs);
     snapshots.pursue(nowMs);
+    if (results.needsSave(view::restsOn)) {
+      saves.soon();
+    }
   }
 
   @Override
   protected @Nullable WakeConditions dormancy(long nowMs) {
     boolean stored = saves.clean() && pushed.allShown() && anteroom.isEmpty() && queues.isEmpty();
-    return stored && gate.isEmpty() ? footprint.dormancy(nowMs) : null;
+    return stored && gate.isEmpty() && !results.anyKept() ? footprint.dormancy(nowMs) : null;
   }
 
   @Override
@@ -555,6 +561,7 @@ public final class Copy extends Activation {
         pushed.position() <= journal.accepted(),
         "a copy has verdicts on updates that it never accepted");
     pushed.prepareSave();
+    results.prepareSave();
     noteAge();
     CopyHeader header = headerParts.prepareSave();
     if (headerParts.anyPageExpiring()) {

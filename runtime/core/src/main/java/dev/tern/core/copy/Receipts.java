@@ -7,7 +7,6 @@ import dev.tern.core.call.AnswerCodec;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.call.VerdictRun;
 import dev.tern.core.port.Peer;
-import dev.tern.core.sequencer.VerdictPage;
 import dev.tern.core.shard.CallAttempt;
 import dev.tern.core.shard.HostStats;
 import dev.tern.core.shard.Shard;
@@ -125,11 +124,6 @@ final class Receipts {
     }
   }
 
-  /** Records the ends of a page of updates. The copy must be saved afterwards. */
-  void decide(VerdictPage page) {
-    page.forEach(this::decide);
-  }
-
   /**
    * Rejects a numbered update that no epoch journaled or may still accept, so that a late repeat of
    * it cannot be accepted either.
@@ -139,7 +133,8 @@ final class Receipts {
     decide(VerdictRun.bare(VerdictRun.Kind.LOST, call, 1), method);
   }
 
-  private void decide(VerdictRun run, int method) {
+  /** Records the ends of some updates. The copy must be saved afterwards. */
+  void decide(VerdictRun run, int method) {
     if (run.first().named()) {
       shard
           .outcomes()

@@ -1,5 +1,6 @@
 package dev.tern.core.copy;
 
+import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
 import dev.tern.core.call.VerdictRun;
 import dev.tern.core.sequencer.UpdateBatch;
@@ -11,6 +12,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
 
 /**
  * What a lost region's disks held of its copy of one actor. A restore does for it what it would
@@ -55,6 +61,7 @@ public record StoppedCopy(
         .filter(it -> StoreKeys.tableOfPage(it.key()) == StoreKeys.PagedTable.ACCOUNTS)
         .forEach(it -> paged.restore(StoreKeys.numberOfPage(it.key()), it.value()));
     saved.accounts().overflowsTo(paged::find);
+    List<Store.Entry> pages = archiveKeptResults(saved);
     List<Store.Entry> memories = new ArrayList<>();
     VerdictPage.Visitor keep =
         (run, method) -> {
@@ -73,8 +80,37 @@ public record StoppedCopy(
     }
     saved.accounts().shedResults();
     InheritedReceipts.accounts(actor, region, saved).ifPresent(memories::add);
-    archive.forEach(page -> InheritedReceipts.archived(region, page).ifPresent(memories::add));
+    pages.forEach(page -> InheritedReceipts.archived(region, page).ifPresent(memories::add));
     return memories;
+  }
+
+  /** The archive with the {@link KeptResults} added, since an heir gets nothing of the outbox. */
+  private List<Store.Entry> archiveKeptResults(CopyHeader saved) {
+    Set<ClientVerdicts> filled = new LinkedHashSet<>();
+    VerdictPage.Visitor fill =
+        (run, _) -> {
+          if (KeptResults.include(run)
+              && saved.accounts().find(run.first().client()) instanceof ClientVerdicts account
+              && account.takeBack(run)) {
+            filled.add(account);
+          }
+        };
+    results.values().stream()
+        .filter(it -> it.last() <= saved.position())
+        .sorted(Comparator.comparingLong(VerdictPage::first))
+        .forEach(it -> it.forEach(fill));
+    Map<byte[], Output> pages = new TreeMap<>(Arrays::compareUnsigned);
+    archive.forEach(it -> pages.put(it.key(), new Output().writeRaw(it.value())));
+    for (ClientVerdicts account : filled) {
+      for (VerdictRun run : account.takeOverflow(ClientVerdicts.MOST_IN_HEADER)) {
+        long span = VerdictRun.spanOf(run.start());
+        byte[] key = StoreKeys.archive(actor, account.client, run.confirmed(), span);
+        run.write(pages.computeIfAbsent(key, _ -> new Output()));
+      }
+    }
+    return pages.entrySet().stream()
+        .map(it -> new Store.Entry(it.getKey(), it.getValue().toBytes()))
+        .toList();
   }
 
   private Store.Entry outcome(VerdictRun named, int method) {

@@ -16,11 +16,13 @@ import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.store.Commit;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The pages of verdicts that a sequencer has had this region store before it confirmed them. None
  * counts until a pushed page names it. They lie in the outbox behind the journal, and leave it with
- * their updates.
+ * their updates, unless they become {@link KeptResults}.
  */
 final class StoredResults {
   /** The first byte of a stored page. That of a journal's batch is 0. */
@@ -42,8 +44,11 @@ final class StoredResults {
   private final ActorId id;
   private final Map<VerdictPage.Original, VerdictPage> pages = new LinkedHashMap<>(0);
   private final BudgetShare held;
+  private final VerdictStore numbered;
+  private @Nullable KeptResults kept;
 
-  StoredResults(Shard shard, Activation copy) {
+  StoredResults(Shard shard, Activation copy, VerdictStore numbered) {
+    this.numbered = numbered;
     this.shard = shard;
     this.copy = copy;
     this.id = copy.id();
@@ -61,17 +66,49 @@ final class StoredResults {
         : page;
   }
 
-  VerdictPage whole(VerdictPage page) {
+  /** Has each run of a pushed page recorded, with its results. */
+  void confirm(VerdictPage page, VerdictPage.Visitor recorder) {
     VerdictPage whole = whole(page, pages);
     if (whole.original() != null) {
       shard.host().stats().add(HostStats.Event.RESULTS_MISSING, page.count());
+    } else if (page.original() instanceof VerdictPage.Original name && kept().hasRoom()) {
+      pages.remove(name);
+      held.take(-whole.bytes().length);
+      VerdictPage.Visitor keeper = kept().keep(key(name), whole);
+      whole.forEach(
+          (run, method) -> {
+            recorder.run(run, method);
+            keeper.run(run, method);
+          });
+      return;
     }
-    return whole;
+    whole.forEach(recorder);
   }
 
-  void restore(byte[] stored) {
+  /** A page that has outlived the save of its positions is the one that was confirmed. */
+  void restore(byte[] stored, long decided) {
     Entry entry = Entry.read(stored);
-    keep(entry.name(), entry.page());
+    if (entry.page().last() <= decided) {
+      entry.page().forEach(kept().keep(key(entry.name()), entry.page()));
+    } else {
+      keep(entry.name(), entry.page());
+    }
+  }
+
+  boolean anyKept() {
+    return kept != null && !kept.isEmpty();
+  }
+
+  /** See {@link KeptResults#anyOverdue}. */
+  boolean needsSave(LongPredicate told) {
+    return kept != null && kept.anyOverdue(told);
+  }
+
+  /** Call this just before the accounts are saved. */
+  void prepareSave() {
+    if (kept != null) {
+      kept.trim();
+    }
   }
 
   /** Stores a page, if its updates lie between two positions, and there is room and time. */
@@ -112,6 +149,14 @@ final class StoredResults {
 
   void discard() {
     held.end();
+    if (kept != null) {
+      kept.discard();
+    }
+  }
+
+  private KeptResults kept() {
+    kept = kept != null ? kept : new KeptResults(shard, numbered);
+    return kept;
   }
 
   private void keep(VerdictPage.Original name, VerdictPage page) {

@@ -146,6 +146,14 @@ final class VerdictStore {
     return count < MOST_CLIENTS;
   }
 
+  @Nullable ClientVerdicts account(long client) {
+    return accounts.find(client);
+  }
+
+  int accountsInHeader() {
+    return accounts.all().size();
+  }
+
   RecentClients recent() {
     return recent;
   }

@@ -68,7 +68,7 @@ final class VerdictTable {
     int movedBytes = 0;
     for (var each = all().iterator(); each.hasNext() && movedBytes < MOST_MOVED_BYTES; ) {
       ClientVerdicts account = each.next();
-      if (account.tracking || account.hasArchived()) {
+      if (account.tracking || account.hasArchived() || account.hasRunsAside()) {
         continue;
       }
       account.write(scratch.truncate(0));

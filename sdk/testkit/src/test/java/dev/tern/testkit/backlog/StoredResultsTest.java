@@ -25,6 +25,33 @@ final class StoredResultsTest {
     assertThat(arena.count(HostStats.Event.RESULTS_LOGGED_LATE)).isZero();
   }
 
+  @Test
+  void resultsThatAreTakenInTimeAreNotArchived() {
+    arena.playAbroad(2000);
+    long archived = arena.count(HostStats.Event.VERDICTS_ARCHIVED);
+    arena.playAbroad(2000);
+
+    assertThat(arena.count(HostStats.Event.VERDICTS_ARCHIVED)).isEqualTo(archived);
+    arena.assertAllHaveTheirResults();
+  }
+
+  /** The pages are still kept after the shorter wait, and gone after the longer. */
+  @ParameterizedTest
+  @ValueSource(ints = {1500, 15_000})
+  void resultsThatAClientHasNotHeardOutliveItsHost(int laterMs) {
+    long kept = arena.count(HostStats.Event.RESULTS_KEPT);
+    arena.world.runForMs(30);
+    SimLinks.Cut deaf = (_, to) -> to == arena.abroad.process();
+    arena.cluster.links().add(deaf);
+    arena.world.runForMs(laterMs);
+    assertThat(arena.count(HostStats.Event.RESULTS_KEPT)).isGreaterThan(kept);
+    ArenaCluster.restart(arena.away);
+    arena.world.runForMs(5000);
+    arena.cluster.links().remove(deaf);
+
+    arena.assertAllHaveTheirResults();
+  }
+
   /** A burst starts it, and from then on each save waits a round trip and gathers as much. */
   @BeforeEach
   void theOtherRegionIsBusy() {
