@@ -102,7 +102,7 @@ public final class LiveState {
 
   /** Only an actor's owner calls this, and before the first update, so that a redo agrees. */
   public void setFloors(NumberFloors floors) {
-    context.floors = floors;
+    context.setFloors(floors);
   }
 
   /** Stops sharing the scratch buffer, so that this object can be lent to another thread. */
@@ -264,6 +264,7 @@ public final class LiveState {
     if (toRepeat(answer) instanceof byte[] outcome) {
       sinceCheckpoint.add(update, outcome);
     }
+    raiseFloorIfCleared(answer);
     return answer;
   }
 
@@ -276,6 +277,7 @@ public final class LiveState {
     if (toRepeat(answer) instanceof byte[] outcome) {
       sinceCheckpoint.add(source, index, outcome);
     }
+    raiseFloorIfCleared(answer);
     return answer;
   }
 
@@ -339,6 +341,14 @@ public final class LiveState {
         diverged = true;
         reloadFailed = true;
       }
+    }
+  }
+
+  /** The actor's next life uses no event number again. No redo may go back past that. */
+  private void raiseFloorIfCleared(Answer answer) {
+    if (answer instanceof Answer.Confirmed && context.clears() && isOwner()) {
+      fixCheckpoint();
+      context.takeEventsBack();
     }
   }
 
@@ -485,7 +495,7 @@ public final class LiveState {
   }
 
   private long nextVersion() {
-    return context.floors.versionAfter(version);
+    return context.versionAfter(version);
   }
 
   private void undo() {
