@@ -29,7 +29,8 @@ import dev.tern.core.Check;
  * @param unconfirmed bounds the writes that wait for the store; beyond it updates are refused
  * @param tracking bounds the tracks that wait, and the verdicts on their way to clients; beyond it
  *     tracks are dropped
- * @param keptResults bounds the results that copies have yet to write a second time; beyond it they do
+ * @param keptResults bounds the results that copies have yet to write a second time; beyond it they
+ *     do
  * @param taskMarks bounds the tasks that are unfinished; beyond it new ones are refused
  * @param ticking bounds the actors that ticks and timers keep awake; beyond it they get alarms
  * @param waking bounds the actors that are being woken for their alarms and outboxes

@@ -72,7 +72,8 @@ final class KeptResults {
     KeptPage page = new KeptPage(key, whole.last());
     pages.add(page);
     return (run, _) -> {
-      if (include(run) && numbered.account(run.first().client()) instanceof ClientVerdicts account) {
+      if (include(run)
+          && numbered.account(run.first().client()) instanceof ClientVerdicts account) {
         account.keepAside(run);
         page.runs.add(new KeptRun(account, run));
         held.take(weightBytes(run));

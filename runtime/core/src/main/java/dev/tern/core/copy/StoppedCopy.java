@@ -9,14 +9,14 @@ import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.shard.StoredOutcome;
 import dev.tern.core.store.Store;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.Arrays;
-import java.util.Comparator;
-import java.util.LinkedHashSet;
 
 /**
  * What a lost region's disks held of its copy of one actor. A restore does for it what it would
