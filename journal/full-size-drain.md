@@ -14,7 +14,7 @@ We guessed at narrow windows, and at a region that cannot count as busy again on
 So it showed no gain, and was not adopted. Counters in the runs with it say where the limits are.
 
 - The ordering thread had work all the time in two runs, and 76% of it in the third. On these shared cores an update takes it about 0.9 µs.
-- The stall came when a far region declined its results, because its own commits took over 0.5 s. They were then logged at home, and every region's checkpoint waited for that. A far store writes each result twice, so that is the next thing to remove.
+- The stall came when a far region declined its results, because its own commits took over 0.5 s. They were then logged at home, and every region's checkpoint waited for that. A far store then wrote each result twice, [and no longer does](results-written-once.md).
 - With 5.5 million queued in a region, the first new view was stored 5 to 7 s after the heal. Verdicts wait for it. Over half of a rebase is the actor's own method, so 3 s is out of reach on these cores.
 
 `hot-copy.toml` offers one copy 450,000 a second. With two regions and the generator on eight such cores, it took 322,000 to 342,000, nearly all late.
