@@ -221,19 +221,27 @@ final class CutRestoreTest {
     drill.turnStandbysOn();
     drill.rejoin("north");
     drill.confirm("west", SingleProbeRef.Requests.append("ana", 1, 0));
-    drill.confirm("north", SingleProbeRef.Requests.append("bo", 2, 0));
     drill.world.runForMs(2000);
     drill.promote("west");
-    drill.region("north").nodes().getFirst().requestLeave("south");
+    // The region on whose machines the west now runs may not leave.
+    Topology topology = drill.cluster.directory().topology();
+    int north = topology.regions().getLast().id();
+    String leaver = topology.guestsOf(north).isEmpty() ? "north" : "south";
+    drill.confirm(leaver, SingleProbeRef.Requests.append("bo", 2, 0));
+    drill
+        .region(leaver)
+        .nodes()
+        .getFirst()
+        .requestLeave(leaver.equals("north") ? "south" : "north");
     assertThat(
-            drill.world.runUntil(() -> drill.region("north").is(Topology.Standing.LEAVING), 10_000))
+            drill.world.runUntil(() -> drill.region(leaver).is(Topology.Standing.LEAVING), 10_000))
         .isTrue();
     drill.world.runForMs(300);
     Drill next = new Drill(2, "tern-2", 4, "east", "west", "south", "north");
 
     next.restore("east", backUp("all"));
 
-    assertThat(next.world.runUntil(() -> next.region("north").is(Topology.Standing.LEFT), 120_000))
+    assertThat(next.world.runUntil(() -> next.region(leaver).is(Topology.Standing.LEFT), 120_000))
         .isTrue();
     assertThat(next.confirm("east", ANA)).containsExactly(1L);
     assertThat(next.confirm("east", BO)).containsExactly(2L);
