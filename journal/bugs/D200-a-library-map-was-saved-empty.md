@@ -1,6 +1,6 @@
 # D200. A library's map was confirmed, and came back empty
 
-**Partly fixed.** [A fix is left to try](../replaced-tests.md#is-a-fix-left-to-try).
+**Fixed.**
 
 **Showed** An actor held Trove's `TIntIntHashMap`. `put 7 3` was confirmed, and `get 7` then confirmed 0.
 
@@ -24,5 +24,10 @@ counts, unless it is seen to be a constant: made by `List.of` or the like, or an
 | Refuse every class without source that is no record and has no mark | It refuses every plain class of a studio's own model module, and an incremental build sees even the same module's classes without source. |
 | Refuse every class with a static field | Most classes that hold a currency or a unit have one. |
 
-It does not follow reflection, or a call to the implementation of an interface, and takes enums and records for values. A library is not looked at again if only its jar is replaced.
 The three cases of `HiddenStateTest#itIsRefused` that name a static table compiled before.
+
+**Third fix** `ReachedCode` follows a call through an interface to every class of which the code makes an object, anonymous ones too, or finds one in a static field. A static `Object` or function counts as a table,
+and so does an enum or a record for which a collection is made. What cannot be followed is refused unless the class is marked: reflection, a `ServiceLoader`, and a class that is not on the compiler's class path.
+To refuse every call through an interface was rejected, since a class that takes a visitor or a callback keeps nothing there. The eleven cases from `Shelved` to `Orphan` compiled before.
+
+**Limits** A record or an enum that is itself stored is taken to be its components or its name. State in a file, a system property or another process is not seen. A library is not looked at again if only its jar is replaced.

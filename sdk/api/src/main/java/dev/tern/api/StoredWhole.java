@@ -11,8 +11,9 @@ import java.lang.annotation.Target;
  * class on the actor that uses it.
  *
  * <p>Tern stores an object by its fields that are neither static nor transient. It refuses a class
- * that may keep state elsewhere, such as one from another jar that has a transient field or uses a
- * static table. Mark a class only if you know that it recomputes whatever it does not store.
+ * that may keep state elsewhere, such as one from another jar that has a transient field, or uses a
+ * static table or reflection. Mark a class only if you know that it recomputes whatever it does not
+ * store.
  */
 @Documented
 @Retention(RetentionPolicy.CLASS)

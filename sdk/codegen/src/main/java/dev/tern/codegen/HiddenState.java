@@ -98,8 +98,7 @@ final class HiddenState {
         .or(
             () ->
                 isLibrary && type.getKind() == ElementKind.CLASS
-                    ? StaticTables.usedBy(type, elements, types)
-                        .map(it -> "uses the static table " + it)
+                    ? StaticTables.signIn(type, elements, types)
                     : Optional.empty());
   }
 

@@ -1,22 +1,17 @@
 package dev.tern.codegen;
 
 import java.lang.classfile.ClassModel;
+import java.lang.classfile.FieldModel;
 import java.lang.classfile.Instruction;
-import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.TypeKind;
 import java.lang.classfile.instruction.ArrayStoreInstruction;
 import java.lang.classfile.instruction.FieldInstruction;
-import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
-import java.lang.constant.DirectMethodHandleDesc;
 import java.lang.reflect.AccessFlag;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -31,9 +26,8 @@ import javax.lang.model.util.Elements;
 import javax.lang.model.util.Types;
 
 /**
- * Finds a static table in which the objects of a class without source may keep their state. It
- * reads the bytecode of their methods, and of all that those call outside the JDK. A table counts
- * unless it is seen to be a constant.
+ * Finds a static table in which the objects of a class without source may keep their state, in all
+ * their {@link ReachedCode}. A table counts unless it is seen to be a constant.
  */
 final class StaticTables {
   private static final List<String> TABLES_OF_JDK =
@@ -49,76 +43,69 @@ final class StaticTables {
           "java.util.concurrent.atomic.AtomicReference",
           "java.util.concurrent.atomic.AtomicReferenceArray");
 
+  /** Anything may lie behind these. */
+  private static final String OPAQUE_OF_JDK =
+      "java\\.lang\\.(Object|Runnable|ref\\..*)|java\\.util\\.(Optional|function\\..*|concurrent\\.(Callable|.*Future))";
+
+  private static final Set<ElementKind> VALUES = Set.of(ElementKind.ENUM, ElementKind.RECORD);
+
   private final Elements elements;
   private final Types types;
   private final TypeElement stored;
-  private final Map<ClassDesc, Optional<ClassModel>> classes = new HashMap<>();
-  private final Set<String> called = new HashSet<>();
-  private final List<MethodModel> reached = new ArrayList<>();
+  private final ReachedCode code;
 
-  private StaticTables(TypeElement stored, Elements elements, Types types) {
+  private StaticTables(TypeElement stored, ReachedCode code, Elements elements, Types types) {
     this.stored = stored;
+    this.code = code;
     this.elements = elements;
     this.types = types;
   }
 
-  /** The first such table, as in {@code Pool.SLOTS}. */
-  static Optional<String> usedBy(TypeElement type, Elements elements, Types types) {
+  /** The first such table, or place at which one could hide, as words that follow the name. */
+  static Optional<String> signIn(TypeElement type, Elements elements, Types types) {
     return CompiledConstructor.classOf(type, elements)
-        .flatMap(new StaticTables(type, elements, types)::firstTableOf);
+        .map(it -> new ReachedCode(it, elements))
+        .flatMap(it -> new StaticTables(type, it, elements, types).firstTable().or(it::firstGap));
   }
 
-  private Optional<String> firstTableOf(ClassModel type) {
-    type.methods().stream()
-        .filter(it -> !it.flags().has(AccessFlag.STATIC))
-        .filter(it -> !it.methodName().equalsString("toString"))
-        .forEach(reached::add);
-    for (int next = 0; next < reached.size(); next++) {
-      codeOf(reached.get(next)).forEach(this::followCalls);
-    }
-    return reachedCode()
+  private Optional<String> firstTable() {
+    return code.instructions()
         .filter(it -> it.opcode() == Opcode.GETSTATIC)
         .map(FieldInstruction.class::cast)
         .filter(this::isTable)
-        .map(it -> it.owner().asSymbol().displayName() + "." + it.name())
+        .map(it -> "uses the static table " + it.owner().asSymbol().displayName() + "." + it.name())
         .findFirst();
-  }
-
-  private void followCalls(Instruction instruction) {
-    if (instruction instanceof InvokeInstruction it) {
-      reach(it.owner().asSymbol(), it.name().stringValue(), it.type().stringValue());
-    } else if (instruction instanceof InvokeDynamicInstruction lambda) {
-      for (var argument : lambda.bootstrapArgs()) {
-        if (argument instanceof DirectMethodHandleDesc it) {
-          reach(it.owner(), it.methodName(), it.lookupDescriptor());
-        }
-      }
-    }
-  }
-
-  private void reach(ClassDesc owner, String name, String descriptor) {
-    if (called.add(owner.descriptorString() + name + descriptor)
-        && classOf(owner).orElse(null) instanceof ClassModel type) {
-      type.methods().stream()
-          .filter(it -> it.methodName().equalsString(name))
-          .filter(it -> it.methodType().equalsString(descriptor))
-          .findFirst()
-          .ifPresentOrElse(
-              reached::add,
-              () -> type.superclass().ifPresent(it -> reach(it.asSymbol(), name, descriptor)));
-    }
   }
 
   private boolean isTable(FieldInstruction field) {
     ClassDesc type = field.typeSymbol();
     if (type.isPrimitive()
-        || !(classOf(field.owner().asSymbol()).orElse(null) instanceof ClassModel owner)) {
+        || !(code.classOf(field.owner().asSymbol()).orElse(null) instanceof ClassModel owner)) {
       return false;
     }
     if (type.isArray()) {
       return !field.name().stringValue().startsWith("$") && mayChange(type);
     }
-    return !isFrozen(field, owner) && elementOf(type).filter(this::mayHoldStates).isPresent();
+    return !isConstant(field, owner)
+        && code.elementOf(type)
+            .filter(it -> mayHoldStates(it) || isFilledValue(it, type, owner))
+            .isPresent();
+  }
+
+  /** Whether an enum or a record has an array that may change, or a table that was made for it. */
+  private boolean isFilledValue(TypeElement value, ClassDesc type, ClassModel owner) {
+    if (!VALUES.contains(value.getKind())) {
+      return false;
+    }
+    boolean makesTable =
+        Stream.concat(
+                code.madeBy(type, "<init>"), code.madeBy(owner.thisClass().asSymbol(), "<clinit>"))
+            .anyMatch(this::mayHoldStates);
+    return code.classOf(type).stream()
+        .flatMap(it -> it.fields().stream())
+        .filter(it -> !it.flags().has(AccessFlag.STATIC))
+        .map(FieldModel::fieldTypeSymbol)
+        .anyMatch(it -> it.isArray() ? mayChange(it) : makesTable && mayHoldStates(it));
   }
 
   /**
@@ -129,22 +116,19 @@ final class StaticTables {
     TypeKind kind = TypeKind.from(element).asLoadable();
     return element.isArray()
         ? mayChange(element)
-        : elementOf(element).filter(this::mayHoldStates).isPresent()
-            || reached.stream().anyMatch(it -> it.methodTypeSymbol().returnType().equals(array))
-            || reachedCode()
+        : mayHoldStates(element)
+            || code.methods().stream()
+                .anyMatch(it -> it.methodTypeSymbol().returnType().equals(array))
+            || code.instructions()
                 .anyMatch(
                     it ->
                         it instanceof ArrayStoreInstruction store
                             && store.typeKind().asLoadable() == kind);
   }
 
-  /** Whether it is final, and set to the result of {@code List.of} or the like. */
-  private static boolean isFrozen(FieldInstruction field, ClassModel owner) {
-    List<Instruction> code =
-        owner.methods().stream()
-            .filter(it -> it.methodName().equalsString("<clinit>"))
-            .flatMap(StaticTables::codeOf)
-            .toList();
+  /** Whether it is final, and set to a bare lock, or the result of {@code List.of} or the like. */
+  private static boolean isConstant(FieldInstruction field, ClassModel owner) {
+    List<Instruction> code = ReachedCode.codeOf(owner, "<clinit>").toList();
     return owner.fields().stream()
             .anyMatch(it -> it.fieldName().equals(field.name()) && it.flags().has(AccessFlag.FINAL))
         && IntStream.range(1, code.size())
@@ -155,7 +139,13 @@ final class StaticTables {
                         && store.name().equals(field.name())
                         && code.get(at - 1) instanceof InvokeInstruction call
                         && CompiledConstructor.nameOf(call)
-                            .matches(FrozenComponents.FREEZERS + "|java.util.Map.ofEntries"));
+                            .matches(
+                                FrozenComponents.FREEZERS
+                                    + "|java.util.Map.ofEntries|java.lang.Object.<init>"));
+  }
+
+  private boolean mayHoldStates(ClassDesc type) {
+    return code.elementOf(type).filter(this::mayHoldStates).isPresent();
   }
 
   private boolean mayHoldStates(TypeElement type) {
@@ -165,18 +155,20 @@ final class StaticTables {
   /** Whether an object of this class is a table, or may hold one. */
   private boolean mayHoldStates(TypeElement type, Set<TypeElement> met) {
     if (TypeReader.isFromJdk(type)) {
-      return TABLES_OF_JDK.stream()
-          .map(it -> types.erasure(elements.getTypeElement(it).asType()))
-          .anyMatch(it -> types.isAssignable(types.erasure(type.asType()), it));
+      return type.getQualifiedName().toString().matches(OPAQUE_OF_JDK)
+          || TABLES_OF_JDK.stream()
+              .map(it -> types.erasure(elements.getTypeElement(it).asType()))
+              .anyMatch(it -> types.isAssignable(types.erasure(type.asType()), it));
     }
     if (!met.add(type)
-        || Set.of(ElementKind.ENUM, ElementKind.RECORD).contains(type.getKind())
-        || type.getSimpleName().toString().matches("Log|.*Logger")) {
+        || VALUES.contains(type.getKind())
+        || ReachedCode.isLogger(type.getSimpleName())) {
       return false;
     }
     return type.getModifiers().contains(Modifier.ABSTRACT)
         || Stream.concat(
-                Stream.of(type.getSuperclass()),
+                Stream.of(type.getSuperclass())
+                    .filter(it -> !it.toString().equals("java.lang.Object")),
                 ElementFilter.fieldsIn(type.getEnclosedElements()).stream()
                     .filter(it -> !it.getModifiers().contains(Modifier.STATIC))
                     .map(Element::asType))
@@ -185,35 +177,5 @@ final class StaticTables {
                     it instanceof ArrayType
                         || (types.asElement(it) instanceof TypeElement part
                             && mayHoldStates(part, met)));
-  }
-
-  private Stream<Instruction> reachedCode() {
-    return reached.stream().flatMap(StaticTables::codeOf);
-  }
-
-  private static Stream<Instruction> codeOf(MethodModel method) {
-    return method.code().stream()
-        .flatMap(it -> it.elementStream())
-        .filter(Instruction.class::isInstance)
-        .map(Instruction.class::cast);
-  }
-
-  /** Empty for a class of the JDK, or of Tern's API. */
-  private Optional<ClassModel> classOf(ClassDesc type) {
-    return classes.computeIfAbsent(
-        type,
-        _ ->
-            elementOf(type)
-                .filter(it -> !TypeReader.isFromJdk(it) && !StructModel.isOfTern(it))
-                .flatMap(it -> CompiledConstructor.classOf(it, elements)));
-  }
-
-  private Optional<TypeElement> elementOf(ClassDesc type) {
-    if (!type.isClassOrInterface()) {
-      return Optional.empty();
-    }
-    String prefix = type.packageName().isEmpty() ? "" : type.packageName() + ".";
-    return Optional.ofNullable(
-        elements.getTypeElement(prefix + type.displayName().replace('$', '.')));
   }
 }
