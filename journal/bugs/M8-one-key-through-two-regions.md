@@ -1,6 +1,6 @@
 # M8. One idempotency key was applied twice if it was sent through two regions
 
-**Partly fixed.** [A fix is left to try](../replaced-tests.md#is-a-fix-left-to-try).
+**Fixed.**
 
 **Showed** A keyed update of a multi-instance actor, repeated through another region, was in the log twice, with no fault (P-2). So was a key
 that a leaving region sent away, if its heir took it before it had heard of the leave (P-3).
@@ -21,7 +21,9 @@ The keys move with their actor, which lengthens a handover. Keys that an older b
 
 **Found by** The reviewers of `675720e5`.
 
-**Old keys** A tester repeated keys of `675720e5` through another region after the upgrade, and 514 of 844 were applied again. That release kept them only in the region that took them. [The guide](../../docs/operating/upgrades.md#versions-of-tern) says to repeat them there. To pass them to the sequencer at the upgrade was not tried, and no test shows this, since it takes the old release.
+**Old keys** A tester repeated keys of `675720e5` through another region after the upgrade, and 514 of 844 were applied again. That release kept them only in the region that took them. So for 15 minutes after a node has left disk format 3, a copy answers a chosen key only if it knows it, and leaves any other in doubt (`RegionalKeys`). A cluster of one region is spared.
+That includes new keys, since a call's date does not say when its key was first used. To decide at the door, as for [X10](X10-a-player-uses-up-a-tasks-key.md), would also have withheld the outcomes that a region has.
+`KeyAppliedTwiceTest#justAfterAnUpgradeFromFormat3AKeyIsAnsweredOnlyWhereItIsKnown` failed without it.
 
 **Twice in a view** A copy was sent states, and not the keys of the updates in them. So it applied a repeat on top of a prefix that had it, until the verdict. [States now come with their keys](../keys-of-other-regions.md).
 `KeyOfAnotherRegionTest` and `ExceptionsAtCopiesTest#aKeyThatAnotherRegionHasHadConfirmedIsNotShownTwice` hold that.

@@ -18,6 +18,7 @@ final class LastBuildFile implements NodeBuild {
   private final String last;
   private final long digest;
   private final boolean mayHaveOldTasks;
+  private final long leftFormat3AtMs;
   private final HostConfig.Deploy deploy;
   private final AtomicBoolean marked = new AtomicBoolean();
   private final CompletableFuture<String> refusal = new CompletableFuture<>();
@@ -27,6 +28,7 @@ final class LastBuildFile implements NodeBuild {
     this.deploy = config.deploy();
     this.folder = folder;
     this.mayHaveOldTasks = folder.mayHaveOldTasks();
+    this.leftFormat3AtMs = folder.renamedKeys().upgradedAtMs();
     try {
       this.last = folder.build().orElse("");
     } catch (IOException e) {
@@ -62,6 +64,11 @@ final class LastBuildFile implements NodeBuild {
   @Override
   public boolean mayHaveOldTasks() {
     return mayHaveOldTasks;
+  }
+
+  @Override
+  public long leftFormat3AtMs() {
+    return leftFormat3AtMs;
   }
 
   @Override

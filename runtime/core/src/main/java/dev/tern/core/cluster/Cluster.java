@@ -74,6 +74,9 @@ public interface Cluster extends Routes {
   /** Takes a topology that the directory has installed, and passes it on. */
   void learn(Topology installed);
 
+  /** See {@link NodeBuild#leftFormat3AtMs}. */
+  long leftFormat3AtMs();
+
   RollbackState storeTrust();
 
   RegionClock clock();

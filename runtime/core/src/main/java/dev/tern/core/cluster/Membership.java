@@ -41,6 +41,7 @@ public final class Membership extends ViewRoutes implements Cluster {
   private final MembershipContext parts;
   private @Nullable Running running;
   private boolean servedAll;
+  private long leftFormat3AtMs;
 
   public Membership(
       Loop loop, Network network, Store store, Directory directory, MembershipSettings settings) {
@@ -97,6 +98,7 @@ public final class Membership extends ViewRoutes implements Cluster {
       throw new IllegalStateException(
           "This host has already started. Make a new Membership for each run.");
     }
+    leftFormat3AtMs = build.leftFormat3AtMs();
     AssignmentApplier holdings = new AssignmentApplier(loop, parts.network(), self, tenant);
     BuildGate gate =
         new BuildGate(
@@ -332,6 +334,11 @@ public final class Membership extends ViewRoutes implements Cluster {
   @Override
   public RegionClock clock() {
     return clock;
+  }
+
+  @Override
+  public long leftFormat3AtMs() {
+    return leftFormat3AtMs;
   }
 
   @Override

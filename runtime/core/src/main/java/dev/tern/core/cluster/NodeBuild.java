@@ -32,6 +32,11 @@ public interface NodeBuild {
     return false;
   }
 
+  /** When the node was upgraded from disk format 3, or 0 if it never had that. */
+  default long leftFormat3AtMs() {
+    return 0;
+  }
+
   default void admitted(long mark) {}
 
   /** The host will never serve, and the node should stop. */

@@ -308,6 +308,8 @@ record CopyCallHandler(
     } else if (shard.forgotten().mayInclude(attempt.call().bornMs())) {
       shard.host().stats().add(HostStats.Event.CALL_TOO_OLD);
       answer = CallDates.TOO_OLD;
+    } else if (RegionalKeys.mayInclude(attempt.call(), shard.host().cluster())) {
+      answer = RegionalKeys.DOUBT;
     } else if ((position != null && journal.marks().overtaken(position))
         || shard.host().unjournaledKeys().include(attempt.call())) {
       CallMessage.Call call = attempt.call();

@@ -367,6 +367,7 @@ public final class StorelessCopy {
   private boolean surelyNew(CallMessage.Call call) {
     StreamPosition position = call.position();
     if (shard.forgotten().mayInclude(call.bornMs())
+        || RegionalKeys.mayInclude(call, shard.host().cluster())
         || (position != null && mayBeOvertaken(position))) {
       return false;
     }

@@ -43,6 +43,8 @@ public final class SimNode {
   /** As the mark in a node's data folder. */
   private long lastServed;
 
+  private long leftFormat3AtMs;
+
   /** As the file of that name. Only a node beside a database has one. */
   private byte[] marks = {};
 
@@ -60,6 +62,11 @@ public final class SimNode {
 
   public String name() {
     return name;
+  }
+
+  /** From its next start on, it takes itself to have been upgraded from disk format 3 then. */
+  public void markUpgradeFromFormat3(long wallMs) {
+    leftFormat3AtMs = wallMs;
   }
 
   public SimRegion region() {
@@ -369,6 +376,11 @@ public final class SimNode {
     @Override
     public long digest() {
       return digest;
+    }
+
+    @Override
+    public long leftFormat3AtMs() {
+      return leftFormat3AtMs;
     }
 
     @Override
