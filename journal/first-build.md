@@ -13,16 +13,20 @@ Up to format 6, a task's log has only a hash of its calls' bytes. Only a note wa
 | Read only one release back | What was stored must open. |
 | Refuse every first build whose schema differs | It sees none of the harmful changes, which leave the old form of the schema as it was. And it refuses harmless ones. |
 | Demand the operator's word for every old disk | A cluster whose schema never changed has no state that lacks a field, and so nothing to fear. |
-| Record the initial value of every field at the upgrade | It would close D113 for later builds too. But values that are large, shared or made by services cannot be recorded, and would keep the data from opening. |
+| Record the initial value of every field at the upgrade | Large or shared values cannot be recorded, and would keep the data from opening. So it is done for those that can be. |
+| Refuse, as it loads, a sorted collection whose bytes are out of order | It needs no word from the operator. But constants may be reordered, so it would refuse sound actors. |
 | **Refuse only the step that could do harm** | Chosen. |
 
-`UpgradeCheck` has two rules.
+`UpgradeCheck` has three rules. A restore is held to the first two, with `--types-unchanged`, unless the cluster was itself upgraded from the backup's schema.
 
 - If a release up to format 5 recorded more than one schema, the first build must have one of those schemas, and `host.types_unchanged` must say that it is the same source.
+- After a release up to format 4, that word is also needed if the build has a deque or a sorted collection where a collection was stored.
 - On a disk up to format 6, the first build may drop no field of a parameter. There would be no way back, and no later build could come to the logged hash. A widening is found by search, and an order can be put back.
 
-A list that becomes a deque in a cluster of one schema is not seen. An actor that holds a null there refuses calls and keeps its bytes, and a migration may read the deque as a list.
+No record says which fields were added before format 5. So after more than one such schema, the first build records the initial value of every field of every class, as if each had been added.
 
 ## What is left
 
-No record says which fields were added before format 5. A state that has had no update since reads such a field with the initial value of whichever build runs.
+- A value is left out if it shares an object with another field, or if all together would pass 32 KiB. So are those of a cluster that a release of format 6 or 7 took over, whose records no longer show that it is so old.
+  A state that lacks such a field reads the initial value of the build that runs, as it always has. To refuse it would keep old data from opening.
+- Nothing can check the operator's word.

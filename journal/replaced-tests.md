@@ -57,14 +57,14 @@ All have since been made strict again. K7's and D110's cases are marked as expec
 | U4, D204, WD10 | **no** | A value that the last build confirms after the count is dropped in silence. Have an actor that holds a counted field refuse calls, or count again once the rollout has ended and say so. Letters and tasks' arguments are not counted either. |
 >>>>>>> main
 | K7 | **no** | Its page leaves out a fix of 20 lines "as unproved, and not as wrong": a commit waits until witnesses hold its mark. It needs two new ambushes. |
-| D7, D110, D113 | **no** | Ask for the operator's word if an unmarked history meets a deque or a sorted collection. Record at the upgrade those initial values that can be recorded. Hold a restore of a backup of format 4 or older to `UpgradeCheck`. |
-| D200 | **no** | State behind an interface or reflection still passes. Refuse a class from another jar whose code cannot be followed, unless it is marked. |
+| D7, D110, D113 | yes | The operator's word is asked for sorted collections and for backups too, and initial values are recorded. [What is left](first-build.md#what-is-left) was never stored. |
+| D200 | yes | Code is followed through interfaces, and a class whose code cannot be followed is refused unless it is marked. |
 | KN5, for one region | **no** | The loss cannot be avoided, but its silence can. The page names the fix: callees keep a record for a week, as traders do. |
 | KN4 | yes | `promote --stopped` reads a promoted guest's disks too. What no disk that is left knows to be committed is lost. |
 | G60, G61, G110 | **no** | A region that was left alone and is joined again has no guard. Remove `directory.spread` when the last other region leaves, once the configuration no longer lists it. |
 | KN10 | **no** | Only founders are told who replaced them. Tell every retired member. |
 | WD11 | **no** | `tern erase` can succeed before the list has the key. Refuse it without the list's folder, unless the operator says so. |
-| M8 | **no,** for keys of `675720e5` | Those are applied again through another region. Put them in doubt for 15 minutes after that upgrade, as for X10. The bounds on memory are a true limit. |
+| M8 | yes | Keys that may be of `675720e5` are in doubt. The bounds on memory are a true limit. |
 | K18, WD12 | yes | Promise 5 demands an answer that no disk holds, and a forgotten key has the bytes of a new one. |
 | E120, E160, E902, E1109, X10, U2009 | yes | What is needed was never stored. Each refuses, or deletes nothing. |
 | E151, W60, X200 | yes | What is left is the same in every run, a stated bound, or a key that was given away. |

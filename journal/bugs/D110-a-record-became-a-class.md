@@ -1,6 +1,6 @@
 # D110. A build that made a record a class, or a list a deque, changed or stranded stored values
 
-**Partly fixed.** [A fix is left to try](../replaced-tests.md#is-a-fix-left-to-try).
+**Fixed.**
 
 **Showed** A record gained `charges`, which was read as 0. The next build made it a class with `charges = 3`, and actors that had had no update since the first showed 3 at the same version. A `List` that held a null became a `Deque`, and its actor could not be read.
 
@@ -21,4 +21,4 @@ What an earlier release recorded lacks the marks, so [the first build after it i
 **Checked** By reading, by someone who did not change the tests. The admitted case still renames and widens, now for a record and for a class. The two cases of earlier releases are weaker in one point: they make the old schemas with `withOnly`, which is the code under test.
 So they would pass if `TypeQualifiers.NONE` still marked classes, which they caught before. `#aSchemaWithoutMarks*` now asserts that a class with `NONE` equals the like record with `CLASSES`.
 
-**Test** of the upgrade: `UpgradeCheckTest`.
+**Test** of the upgrade: `UpgradeCheckTest`. `#aListDoesNotBecomeADequeAfterOneUnmarkedSchema` was expected to fail until any deque or sorted collection in the place of an unmarked one needed the operator's word.

@@ -1,9 +1,9 @@
 # D113. A new initial value of an added field changed the actors that were stored without it
 
-**Partly fixed.** [A fix is left to try](../replaced-tests.md#is-a-fix-left-to-try).
+**Fixed.**
 
 Fixed. The first node to record a build makes the value once, and its bytes stay in the history: see [the design](../missing-values.md). `ChangedByABuildTest#orIsHandedToAnotherConstructor` failed before,
-and `AddedFieldsTest` has the other cases. Disk format 5 named the added fields without their values, so the first build under this release gives them. A field that was added under a still earlier release is not known to have been added.
+and `AddedFieldsTest` has the other cases. Disk format 5 named the added fields without their values, so the first build under this release gives them.
 
 The rest of this page is the history of the earlier fix, which is gone.
 
@@ -32,4 +32,4 @@ Without such a history, going back was refused. In one more run, the rollout of 
 
 **Attacked again** On real processes two changes were admitted, and changed an actor at the same version: `new Cap(null)` became `new Cap(0)`, and an enum gained a constant under `List.of(Perk.values())`. `tern check` refused another unit of time and another value within an added object, and passed a new field or constructor of that object. It also refused two sound builds: one named `60 * 60` as a constant, and one added an overload of a factory that the initial value calls. A null is now told from a zero, and that case of `#theInitialValueOfAnAddedFieldStays` failed before.
 
-**Since then** [the first build after such a release may change no type](../first-build.md). A later change of such an initial value is a stated limit, which `EarlierBuildTest#aFieldThatWasAddedUnrecordedHasTheInitialValueOfTheRunningBuild` shows.
+**Since then** [the first build after such a release may change no type](../first-build.md), and the initial values of all its fields are recorded. `UpgradeCheckTest#aFieldThatWasAddedUnrecordedKeepsTheInitialValueThatItHadAtTheUpgrade` failed before. That page says which values cannot be.

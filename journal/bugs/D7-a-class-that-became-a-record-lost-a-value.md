@@ -1,6 +1,6 @@
 # D7. Turning a class into a record zeroed a field that was added to it earlier
 
-**Partly fixed.** [A fix is left to try](../replaced-tests.md#is-a-fix-left-to-try).
+**Fixed.**
 
 **Showed** A class gained `int wear = 100`, and then became a record. Every actor that had had no update since the first build showed 0.
 
@@ -20,4 +20,4 @@ Now a schema is also known by its fingerprint without the marks. `SchemaHistoryT
 
 **Found by** The reviewers of `675720e5`.
 
-**Test** of the upgrade: `UpgradeCheckTest#itMayChangeNoTypeIfAStateCanLackAField`.
+**Test** of the upgrade: `UpgradeCheckTest#itMayChangeNoTypeIfAStateCanLackAField`, and of a restore, `#aBackupIsHeldToTheSameUnlessTheClusterWasUpgradedFromIt`.

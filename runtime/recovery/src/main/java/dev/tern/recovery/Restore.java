@@ -82,6 +82,7 @@ public final class Restore {
   private @Nullable BiFunction<BackupFolder, Long, ErasureList> listOf;
   private boolean acceptsLoss;
   private boolean ignoresDates;
+  private boolean typesUnchanged;
   private boolean needsList;
   private boolean rehearsal;
 
@@ -128,6 +129,12 @@ public final class Restore {
   public Restore heeding(BiFunction<BackupFolder, Long, ErasureList> lists, boolean required) {
     listOf = lists;
     needsList = required;
+    return this;
+  }
+
+  /** An operator's word that the cluster's build has the source of an old backup's last. */
+  public Restore withTypesUnchanged() {
+    typesUnchanged = true;
     return this;
   }
 
@@ -228,6 +235,7 @@ public final class Restore {
     }
     long version = topology.version() + 1;
     SchemaHistory schemas = checks.withBackedUpSchemas();
+    checks.requireCheckableTypes(typesUnchanged);
     long family = familyAfter(topology);
     if (exact.isPresent()) {
       Ancestry ancestry =

@@ -3,6 +3,7 @@ package dev.tern.recovery;
 import dev.tern.core.directory.RestoreAttempt;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.schema.SchemaHistory;
+import dev.tern.core.schema.UpgradeCheck;
 import dev.tern.core.shard.StoredOutcome;
 import dev.tern.recovery.Restore.Source;
 import java.nio.file.Path;
@@ -205,6 +206,18 @@ final class RestoreChecks {
       history = history.afterRestoring(backedUp).givingUpDropsSince(backedUp);
     }
     return history;
+  }
+
+  /** A backup of an early release is held to the rules for the first build on its disks. */
+  void requireCheckableTypes(boolean unchanged) {
+    for (Source source : backups.used()) {
+      SchemaHistory backedUp = source.manifest().topology().schemas();
+      String objection = UpgradeCheck.objectionToRestoring(backedUp, topology.schemas(), unchanged);
+      if (!objection.isEmpty()) {
+        throw new RecoveryFailed(
+            "%s was not restored. %s".formatted(source.folder().path(), objection));
+      }
+    }
   }
 
   private void requireFit(Source source, String cluster) {

@@ -224,6 +224,9 @@ final class UpCommand extends ClusterCommand implements Runnable {
     } else if (cluster.spec().apps().stream().allMatch(UpCommand::isBundledSample)) {
       cluster.replaceApps(List.of(ClusterSpec.appOf(Player.class)));
     }
+    if (restoring.typesUnchanged()) {
+      cluster.sayTypesUnchanged();
+    }
     if (command.commandLine().getParseResult().matchedOptions().size() > 1) {
       say(dir + " holds a cluster already. It keeps its data, regions, nodes and ports.");
     }

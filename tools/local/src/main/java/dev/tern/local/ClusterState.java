@@ -82,6 +82,9 @@ final class ClusterState {
   /** What the apps drop, and no actor was found to hold before they were staged. */
   Set<String> countedDrops = Set.of();
 
+  /** Whether the apps are said to have the source of those that wrote old disks. */
+  boolean typesUnchanged;
+
   int nextOrdinal;
   final List<Seat> seats = new ArrayList<>();
   final Map<String, Founding> foundings = new TreeMap<>();

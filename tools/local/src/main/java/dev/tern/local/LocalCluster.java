@@ -173,7 +173,13 @@ public final class LocalCluster {
         ledger -> {
           ledger.spec = ledger.spec.withApps(absolute(apps));
           ledger.countedDrops = Set.of();
+          ledger.typesUnchanged = false;
         });
+  }
+
+  /** Sets {@code host.types_unchanged}, until the jars are replaced. */
+  public void sayTypesUnchanged() {
+    folder.change(ledger -> ledger.typesUnchanged = true);
   }
 
   private static List<Path> absolute(List<Path> paths) {

@@ -35,6 +35,9 @@ final class NodeConfigFile {
     if (!ledger.countedDrops.isEmpty()) {
       settings.put("host.counted_drops", List.copyOf(ledger.countedDrops));
     }
+    if (ledger.typesUnchanged) {
+      settings.put("host.types_unchanged", true);
+    }
     settings.put("host.loops", ledger.spec.region(seat.region).loops());
     settings.put(
         "store.founders",

@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,9 @@ public final class AddedFields {
 
   /** The values travel with the topology. */
   private static final int MOST_BYTES = 256 << 10;
+
+  /** Those that are {@linkplain FrozenValue#OPTIONAL optional} leave the room to later builds. */
+  private static final int MOST_OPTIONAL_BYTES = MOST_BYTES / 8;
 
   private static final String MIGRATED_FROM = "<";
 
@@ -64,7 +68,11 @@ public final class AddedFields {
   }
 
   /** An entry, and the field of one build that it leads to. */
-  private record Found(Entry entry, Shape.Struct owner, Field field) {}
+  private record Found(Entry entry, Shape.Struct owner, Field field) {
+    boolean awaitsValue() {
+      return !entry.value.isRecorded() && !entry.value.equals(FrozenValue.OPTIONAL);
+    }
+  }
 
   private final List<Entry> entries;
   private final Map<ActorType<?>, AddedValues> byType = new ConcurrentHashMap<>();
@@ -217,7 +225,7 @@ public final class AddedFields {
             if (field.isMigrated()
                 && had.get(was) instanceof Found it
                 && !it.field.isMigrated()
-                && !it.entry.value.isRecorded()) {
+                && it.awaitsValue()) {
               conflicts.add(
                   new Conflict(
                       "This build migrates %s.%s, which was added later, and whose initial value has not been recorded"
@@ -248,13 +256,14 @@ public final class AddedFields {
     for (ActorType<?> type : types) {
       List<Found> all = find(type.storedName(), type.state());
       IdentityHashMap<Field, FrozenValue> made = new IdentityHashMap<>();
-      byField(all)
-          .forEach(
-              (field, it) ->
-                  made.put(
-                      field, it.entry.value.isRecorded() ? it.entry.value : FrozenValue.UNMADE));
+      all.stream().filter(Found::awaitsValue).forEach(it -> made.put(it.field, FrozenValue.UNMADE));
+      all.stream()
+          .filter(it -> it.entry.value.isRecorded())
+          .toList()
+          .reversed()
+          .forEach(it -> made.put(it.field, it.entry.value));
       for (Found it : all) {
-        if (it.entry.value.isRecorded() || it.field.isMigrated()) {
+        if (!it.awaitsValue() || it.field.isMigrated()) {
           continue;
         }
         FrozenValue value = FrozenValue.FAILED;
@@ -265,8 +274,36 @@ public final class AddedFields {
         }
         next.set(next.indexOf(it.entry), new Entry(it.entry.path, value));
       }
+      for (Found it : all) {
+        if (it.entry.value.equals(FrozenValue.OPTIONAL)) {
+          next.remove(it.entry);
+          if (made.computeIfAbsent(it.field, _ -> optionalValueOf(it, type, next))
+                  instanceof FrozenValue value
+              && value.isRecorded()) {
+            next.add(new Entry(it.entry.path, value));
+          }
+        }
+      }
     }
     return new AddedFields(next);
+  }
+
+  /** Null if it cannot be recorded, or need not be, as a record's component is zero for good. */
+  private static @Nullable FrozenValue optionalValueOf(
+      Found it, ActorType<?> type, List<Entry> others) {
+    if (!it.owner.isClass() || it.field.isMigrated()) {
+      return null;
+    }
+    try {
+      FrozenValue value = FrozenValue.make(type, it.owner, List.of(it.field)).get(it.field);
+      return bytesOf(others) + value.sizeBytes() <= MOST_OPTIONAL_BYTES ? value : null;
+    } catch (IllegalArgumentException _) {
+      return null;
+    }
+  }
+
+  private static int bytesOf(List<Entry> all) {
+    return all.stream().mapToInt(entry -> entry.value.sizeBytes()).sum();
   }
 
   private static FrozenValue valueOf(
@@ -279,8 +316,7 @@ public final class AddedFields {
       made.putAll(FrozenValue.make(type, it.owner, added));
     }
     FrozenValue value = made.get(it.field);
-    int takenBytes = others.stream().mapToInt(entry -> entry.value.sizeBytes()).sum();
-    if (takenBytes + value.sizeBytes() > MOST_BYTES) {
+    if (bytesOf(others) + value.sizeBytes() > MOST_BYTES) {
       throw FrozenValue.refusal(
           it.field, "with it, those of all added fields pass " + MOST_BYTES + " bytes", null);
     }
@@ -290,7 +326,7 @@ public final class AddedFields {
   /** Whether {@link #withValuesOf} may have to run the constructors of this type. */
   public boolean lackValuesOf(ActorType<?> type) {
     return find(type.storedName(), type.state()).stream()
-        .anyMatch(it -> !it.entry.value.isRecorded() && !it.field.isMigrated());
+        .anyMatch(it -> it.awaitsValue() && !it.field.isMigrated());
   }
 
   private boolean hasAllValues() {
@@ -390,12 +426,21 @@ public final class AddedFields {
 
   /** From an earlier release's list, which has each field of its schema as {@code Owner.field}. */
   static AddedFields named(List<String> names, Schema schema) {
+    return among(schema, names::contains, FrozenValue.UNMADE);
+  }
+
+  /** These, and every other field of a schema, any of which a state may lack. */
+  AddedFields andPerhapsAllOf(Schema schema) {
+    return and(among(schema, _ -> true, FrozenValue.OPTIONAL));
+  }
+
+  private static AddedFields among(Schema schema, Predicate<String> byName, FrozenValue value) {
     List<Entry> entries = new ArrayList<>();
     PairWalk all =
         new PairWalk(
             (path, owner, _, field) -> {
-              if (names.contains(owner.name() + "." + field.name())) {
-                entries.add(new Entry(path, FrozenValue.UNMADE));
+              if (byName.test(owner.name() + "." + field.name())) {
+                entries.add(new Entry(path, value));
               }
             });
     schema.types().forEach(it -> all.walk(List.of(it.name()), it.state(), it.state()));

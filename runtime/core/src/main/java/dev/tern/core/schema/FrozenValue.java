@@ -33,6 +33,9 @@ final class FrozenValue {
   /** The running build cannot make it, so what lacks the field is not read. */
   static final FrozenValue FAILED = new FrozenValue(new byte[] {1});
 
+  /** As {@link #UNMADE}, for a field that no state need lack. It is given up if it is not made. */
+  static final FrozenValue OPTIONAL = new FrozenValue(new byte[] {2});
+
   /** A struct that has no field. */
   private static final byte[] NO_FIELDS = {1};
 

@@ -48,6 +48,7 @@ final class SchemaComparison {
   /** Whether both schemas have all marks, so that the lack of one means something. */
   private final boolean marked;
 
+  private boolean mayRestrictUnseen;
   private final List<String> removedTasks = new ArrayList<>();
   private final List<String> givenUp = new ArrayList<>();
   private final ParameterFields parameterFields = new ParameterFields(conflicts::add);
@@ -93,6 +94,11 @@ final class SchemaComparison {
   /** The fields that a parameter has lost, or migrates. */
   List<String> shrunkParameters() {
     return parameterFields.shrunk();
+  }
+
+  /** Whether the build has a deque or a sorted collection that was recorded without marks. */
+  boolean mayRestrictUnseen() {
+    return mayRestrictUnseen;
   }
 
   /** Says what the recorded schema has, and the build gives up with {@link Dropped}. */
@@ -402,6 +408,7 @@ final class SchemaComparison {
   }
 
   private void compareContents(String path, Shape old, Shape now) {
+    mayRestrictUnseen |= !marked && now.isRestricted();
     if (old instanceof Shape.Struct from && now instanceof Shape.Struct to) {
       if (from.isUnion()) {
         compareUnions(path, from, to);

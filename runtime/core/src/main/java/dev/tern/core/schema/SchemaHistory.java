@@ -269,7 +269,7 @@ public record SchemaHistory(
         builds,
         secret,
         upToDate,
-        addedFields.following(latest, build),
+        withUnknownFields().following(latest, build),
         removedTasksWith(Stream.of(), build),
         uncountedDrops.following(latest, build));
   }
@@ -403,8 +403,17 @@ public record SchemaHistory(
   private AddedFields addedFieldsWith(SchemaHistory backup, Schema last) {
     return addedFields
         .following(latest, last)
-        .and(backup.addedFields)
+        .and(backup.withUnknownFields())
         .following(backup.latest, last);
+  }
+
+  /** Whether a state may lack a field that an early release did not record as added. */
+  boolean mayLackUnknownFields() {
+    return !latest.hasTasks() && deployed.size() >= 2;
+  }
+
+  private AddedFields withUnknownFields() {
+    return mayLackUnknownFields() ? addedFields.andPerhapsAllOf(latest) : addedFields;
   }
 
   /**

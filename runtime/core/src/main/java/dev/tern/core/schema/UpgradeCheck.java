@@ -12,18 +12,39 @@ public final class UpgradeCheck {
   /**
    * Disk format 5 and those before it did not record what a field that was added is read as. So if
    * their schema ever changed, an initial value, or whether a class is a record, must stay the
-   * same. No schema shows that, and the operator must say so.
+   * same. Format 4 did not tell a deque from a list either, nor a sorted collection from another.
+   * No schema shows such a change, and the operator must say that there is none.
    */
   public static String objectionToTypes(SchemaHistory history, Schema build, boolean unchanged) {
-    if (history.latest().hasTasks() || history.deployed().size() < 2) {
-      return "";
-    }
-    String remedy =
-        "An earlier release recorded too little of this cluster's types to check a change. Compile the last build's source again, deploy that with host.types_unchanged = true, and change types in a later build.";
-    if (build.fingerprints().stream().noneMatch(history.deployed()::contains)) {
+    return objection(
+        history,
+        build,
+        unchanged,
+        "An earlier release recorded too little of this cluster's types to check a change. Compile the last build's source again, deploy that with host.types_unchanged = true, or 'tern up --types-unchanged', and change types in a later build.");
+  }
+
+  /** The same for a backup, unless the cluster has itself been upgraded from that schema. */
+  public static String objectionToRestoring(
+      SchemaHistory backup, SchemaHistory cluster, boolean unchanged) {
+    return cluster.deployed().contains(backup.latest().fingerprint())
+        ? ""
+        : objection(
+            backup,
+            cluster.latest(),
+            unchanged,
+            "Its release recorded too little of its types to check a change. Compile the source of its last build again, found the cluster on that, and say so with --types-unchanged.");
+  }
+
+  private static String objection(
+      SchemaHistory history, Schema build, boolean unchanged, String remedy) {
+    if (history.mayLackUnknownFields()
+        && build.fingerprints().stream().noneMatch(history.deployed()::contains)) {
       return "The build changes what is stored. " + remedy;
     }
-    return unchanged ? "" : remedy;
+    boolean needsWord =
+        history.mayLackUnknownFields()
+            || SchemaComparison.between(history.latest(), build).mayRestrictUnseen();
+    return needsWord && !unchanged ? remedy : "";
   }
 
   /** A task's log of disk format 6 or before knows a call only by a hash of its bytes. */

@@ -226,7 +226,7 @@ final class AddedFieldsTest {
   }
 
   /** By way of its bytes, as a node gets it. */
-  private static SchemaHistory then(SchemaHistory history, String... builds) {
+  static SchemaHistory then(SchemaHistory history, String... builds) {
     for (String build : builds) {
       assertThat(history.objection(schema(build))).isEmpty();
       Output out = new Output();

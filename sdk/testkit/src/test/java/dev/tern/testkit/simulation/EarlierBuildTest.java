@@ -103,7 +103,7 @@ final class EarlierBuildTest {
         .isEqualTo("{rank=t70}");
   }
 
-  /** A stated limit: disk format 4 kept no record of which fields were added. */
+  /** A stated limit: the releases that took over from disk format 4 recorded no such value. */
   @Test
   void aFieldThatWasAddedUnrecordedHasTheInitialValueOfTheRunningBuild() {
     String second = "int edge, wear = 100;";

@@ -5,15 +5,19 @@ import static dev.tern.testkit.simulation.AddedFieldsTest.hero;
 import static dev.tern.testkit.simulation.AddedFieldsTest.newState;
 import static dev.tern.testkit.simulation.AddedFieldsTest.schema;
 import static dev.tern.testkit.simulation.AddedFieldsTest.shown;
+import static dev.tern.testkit.simulation.AddedFieldsTest.then;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
+import dev.tern.core.schema.Schema;
 import dev.tern.core.schema.SchemaHistory;
 import dev.tern.core.schema.TypeQualifiers;
 import dev.tern.core.schema.UpgradeCheck;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The first build on what an earlier release recorded. */
 final class UpgradeCheckTest {
@@ -45,12 +49,54 @@ final class UpgradeCheckTest {
   }
 
   @Test
-  @ExpectedToFail("D110")
   void aListDoesNotBecomeADequeAfterOneUnmarkedSchema() {
     SchemaHistory old = recordedWith(TypeQualifiers.NONE, "List<String> turns;");
 
     assertThat(UpgradeCheck.objectionToTypes(old, schema("Deque<String> turns;"), false))
         .isNotEmpty();
+    assertThat(UpgradeCheck.objectionToTypes(old, schema("Deque<String> turns;"), true)).isEmpty();
+    assertThat(
+            UpgradeCheck.objectionToTypes(old, schema("List<String> turns; Deque<Long> d;"), false))
+        .isEmpty();
+  }
+
+  @Test
+  void aBackupIsHeldToTheSameUnlessTheClusterWasUpgradedFromIt() {
+    SchemaHistory backup = recordedWith(TypeQualifiers.NONE, FIRST, GROWN);
+    SchemaHistory upgraded = then(backup, GROWN, GROWN + " int gems;");
+
+    assertThat(
+            UpgradeCheck.objectionToRestoring(
+                backup, after("record Pet(int age) {} Pet pet;"), false))
+        .contains("--types-unchanged");
+    assertThat(UpgradeCheck.objectionToRestoring(backup, after(GROWN + " int gems;"), true))
+        .contains("changes what is stored");
+    assertThat(UpgradeCheck.objectionToRestoring(backup, after(GROWN), true)).isEmpty();
+    assertThat(UpgradeCheck.objectionToRestoring(backup, upgraded, false)).isEmpty();
+  }
+
+  @Test
+  void aFieldThatWasAddedUnrecordedKeepsTheInitialValueThatItHadAtTheUpgrade() {
+    String first = "int edge;";
+    String second = "int edge, wear = 100;";
+    String third = "int edge, wear = 7;";
+    SchemaHistory old = formatFour(first, second);
+    SchemaHistory restored = after(second).afterRestoring(old).withValuesOf(List.of(hero(second)));
+
+    assertThat(List.of(then(old, second, third), then(restored, third)))
+        .extracting(it -> shown(hero(third), newState(first), it))
+        .containsOnly("{edge=0, wear=100}");
+  }
+
+  @Test
+  void oneThatCannotBeRecordedStopsNeitherTheBuildNorTheOthers() {
+    String first =
+        "int[] a = {1}; int[] b = a; byte[] map = new byte[300_000]; { new Random(1).nextBytes(map); }";
+    String second = first + " int wear = 100;";
+    String third = first + " int wear = 7;";
+
+    assertThat(shown(hero(third), newState(first), then(formatFour(first, second), second, third)))
+        .contains("wear=100");
   }
 
   @Test
@@ -74,6 +120,17 @@ final class UpgradeCheckTest {
         .contains("Goods.label");
     assertThat(UpgradeCheck.objectionOfOldTasks(after(first), schema(first.replace("int", "long"))))
         .isEmpty();
+  }
+
+  /** Two builds, with no record of the fields that the second added. */
+  private static SchemaHistory formatFour(String first, String second) {
+    Schema last = schema(second).withOnly(TypeQualifiers.CLASSES);
+    Output out = new Output();
+    last.write(out);
+    out.writeList(
+        List.of(schema(first).withOnly(TypeQualifiers.CLASSES), last),
+        (it, _) -> out.writeLong(it.fingerprint()));
+    return SchemaHistory.read(new Input(out.writeByte(0).toBytes()));
   }
 
   private static SchemaHistory recordedWith(TypeQualifiers marks, String... builds) {

@@ -27,6 +27,14 @@ public final class RestoreOptions {
           "The old cluster goes on. What the new one erases then counts for no other's restore.")
   boolean rehearsal;
 
+  // Lets data of disk format 5 or older open; the gain has no figure. Off, since a type that has
+  // changed unseen would change stored values. Give it when asked, if the source is the same. See
+  // journal/first-build.md.
+  @Option(
+      names = "--types-unchanged",
+      description = "The build is the source that last wrote these old disks or backups.")
+  boolean typesUnchanged;
+
   @Mixin ErasuresOption erasures;
 
   // Lets a new cluster start with no list of erased actors; the gain has no figure. Off, since
@@ -36,6 +44,10 @@ public final class RestoreOptions {
       names = "--without-erasures",
       description = "Go on though the list of erased actors is lost. Erase them again afterwards.")
   boolean withoutErasures;
+
+  public boolean typesUnchanged() {
+    return typesUnchanged;
+  }
 
   /** Checks every byte of these backups and the newer ones, before anything is changed. */
   public List<Restore.Source> verified(List<Path> first) {
@@ -47,7 +59,8 @@ public final class RestoreOptions {
   }
 
   Restore applyTo(Restore restore) {
-    Restore ordered = ignoresDates ? restore.ignoringDates() : restore;
+    Restore typed = typesUnchanged ? restore.withTypesUnchanged() : restore;
+    Restore ordered = ignoresDates ? typed.ignoringDates() : typed;
     return (rehearsal ? ordered.asRehearsal() : ordered)
         .heeding(erasures::listFor, !withoutErasures);
   }

@@ -62,7 +62,7 @@ final class OldDataIT {
   @CsvSource({"3, 9300", "4, 9400", "5, 9500", "6, 9700", "7, 9800"})
   void disksOpenWithAllThatWasConfirmedOrStillDue(int format, int port) throws Exception {
     putBackDisks("format-" + format, 2, port);
-    cluster.run("up");
+    cluster.run(format <= 4 ? "up --types-unchanged" : "up");
     TernClient tern = cluster.client("oregon");
 
     String receipt =
@@ -104,11 +104,22 @@ final class OldDataIT {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"format-4", "format-5", "format-6", "format-7", "accepted-loss"})
+  @ValueSource(strings = {"format-5", "format-6", "format-7", "accepted-loss"})
   void aBackupIsRestoredWhole(String name) throws Exception {
     unpack(name);
 
     cluster.run(restoreIntoANewCluster());
+
+    assertWhole(cluster.client("virginia"), SPENT);
+  }
+
+  /** The sample has sorted maps, which that release did not tell from others. */
+  @Test
+  void andSoIsOneWithoutMarksOnceItsTypesAreSaidToBeUnchanged() throws Exception {
+    unpack("format-4");
+
+    assertThat(cluster.attempt(restoreIntoANewCluster()).output()).contains("--types-unchanged");
+    cluster.run("restore --heir virginia --types-unchanged --from " + old.resolve("backup"));
 
     assertWhole(cluster.client("virginia"), SPENT);
   }
@@ -119,7 +130,9 @@ final class OldDataIT {
     unpack(name);
 
     assertThat(cluster.attempt(restoreIntoANewCluster()).output()).contains("did not hold letters");
-    cluster.run("restore --heir virginia --accept-data-loss --from " + old.resolve("backup"));
+    cluster.run(
+        "restore --heir virginia --accept-data-loss --types-unchanged --from "
+            + old.resolve("backup"));
 
     assertWhole(cluster.client("virginia"), SPENT);
   }
