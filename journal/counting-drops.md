@@ -47,5 +47,16 @@ The last build serves on, and can store a value after the count ([E8006](bugs/E8
 A renamed component of a result was read as 0 by a Java client, and as `undefined` by a TypeScript one. All three clients now fail on a field that is lacking. That includes an `Optional` one,
 since a renamed one would be as wrong. The Java codec already noted what an input lacked, for arguments, so a whole result costs one more null check.
 
-`tern check` compares the methods of the running build, which each node shows in its status, with those of the new one (`ClientContract`). To record them in the schema would change every
-fingerprint, for something that no stored byte depends on. A node does not refuse such a build: only the studio knows whether those clients still exist.
+A result that is no record bears no type, so a `long` that became a `double` was read as another number.
+
+| option | verdict |
+| --- | --- |
+| Put the type beside each result | Every answer pays, and the results that c06151e8 stored could not be told from the new ones with certainty. |
+| Refuse every build that changes a result's type | Most such changes harm nobody, and a query's is an everyday edit. |
+| **The caller says what it expects** | Chosen. A call or a watch bears the mark of its result's type: a byte for a number, and nothing for `void` or for a call that follows one of the same method in a run. A host whose build differs refuses it unrun. A task's log holds the mark too. |
+
+That does not cover an update's result that one build stored and another repeats, or a verdict of another build's sequencer. So the schema has the bare numbers of updates' and tasks' results, and a change to another of the same width is refused.
+Any other change fails when it is read, unless the old bytes happen to be a whole value of the new type, as a string of seven bytes is a `long`.
+
+`tern check` compares the methods of the running build, which each node shows in its status, with those of the new one (`ClientContract`). The schema lacks them,
+since no stored byte depends on them. A node does not refuse such a build: only the studio knows whether those clients still exist.

@@ -182,7 +182,7 @@ public final class AuthorizedConnection implements CallerPeer {
       case Call it when asksForGaps(it) -> {
         Input asked = new Input(it.arguments());
         yield objectionToWatch(
-            new WatchKey(it.actor(), asked.readInt(), it.view(), asked.readBytes()));
+            new WatchKey(it.actor(), asked.readInt(), it.view(), asked.readBytes(), 0));
       }
       case Call it -> objection(it.actor(), it.method(), it.arguments(), it.moveHere());
       case Await it -> objectionToWatch(it.question());

@@ -37,10 +37,12 @@ final class RunCodec {
           && position.stream() == before.stream()
           && position.mayOvertake()
           && follows(call, last)) {
-        if (call.method() == last.method()) {
+        if (call.method() == last.method() && call.resultMark() == last.resultMark()) {
           out.writeByte(FOLLOWS);
         } else {
-          out.writeByte(FOLLOWS_WITH_METHOD).writeInt(call.method());
+          out.writeByte(FOLLOWS_WITH_METHOD)
+              .writeInt(call.method())
+              .writeVarLong(call.resultMark());
         }
         out.writeVarLong(position.serial() - before.serial());
         out.writeVarLong(call.ticket() - last.ticket()).writeBytes(call.arguments());
@@ -102,6 +104,7 @@ final class RunCodec {
       throw new Malformed("a call of a run has nothing to follow on from");
     }
     int method = form == FOLLOWS ? last.method() : in.readInt();
+    int resultMark = form == FOLLOWS ? last.resultMark() : in.readVarInt();
     long serial = before.serial() + in.readVarLong();
     if (serial < StreamPosition.OVERTAKEN) {
       throw new Malformed("the serial of an update is negative");
@@ -122,7 +125,8 @@ final class RunCodec {
         last.repeated(),
         last.era(),
         last.caller(),
-        last.bornMs() + in.readVarLong());
+        last.bornMs() + in.readVarLong(),
+        resultMark);
   }
 
   static void writeReplies(List<Reply> replies, Output out) {

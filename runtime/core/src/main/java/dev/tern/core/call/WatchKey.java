@@ -10,18 +10,20 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** A query of one actor, as a value. Watchers with equal questions share one evaluation. */
-public record WatchKey(ActorId actor, int method, View view, byte[] arguments) {
+public record WatchKey(ActorId actor, int method, View view, byte[] arguments, int resultMark) {
   private static final View[] VIEWS = View.values();
 
   public static WatchKey of(Request query) {
     ActorId actor = ActorId.of(query.method().type().id(), query.key());
-    return new WatchKey(actor, query.method().id(), query.view(), query.arguments());
+    return new WatchKey(
+        actor, query.method().id(), query.view(), query.arguments(), query.method().resultMark());
   }
 
   /** The ordinary call that answers the question once. */
   public CallMessage.Call call() {
     return new CallMessage.Call(
             0, actor, method, CallId.NONE, 0, view, Request.ANY_VERSION, false, arguments)
+        .withResultMark(resultMark)
         .withCaller(CallerNames.ofWatch(arguments));
   }
 
@@ -31,11 +33,12 @@ public record WatchKey(ActorId actor, int method, View view, byte[] arguments) {
 
   void write(Output out) {
     actor.write(out);
-    out.writeInt(method).writeByte(view.ordinal()).writeBytes(arguments);
+    out.writeInt(method).writeByte(view.ordinal()).writeBytes(arguments).writeVarLong(resultMark);
   }
 
   static WatchKey read(Input in) {
-    return new WatchKey(ActorId.read(in), in.readInt(), in.readEnum(VIEWS), in.readBytes());
+    return new WatchKey(
+        ActorId.read(in), in.readInt(), in.readEnum(VIEWS), in.readBytes(), in.readVarInt());
   }
 
   @Override
@@ -44,6 +47,7 @@ public record WatchKey(ActorId actor, int method, View view, byte[] arguments) {
         && actor.equals(that.actor)
         && method == that.method
         && view == that.view
+        && resultMark == that.resultMark
         && Arrays.equals(arguments, that.arguments);
   }
 

@@ -80,7 +80,8 @@ class PendingCall extends PendingRequest {
         doubtful || calledBefore,
         era,
         it.caller(),
-        bornMs);
+        bornMs,
+        it.method().resultMark());
   }
 
   @Override

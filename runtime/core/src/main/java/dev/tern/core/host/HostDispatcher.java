@@ -372,6 +372,9 @@ final class HostDispatcher {
     if (call.lacksIdFor(method)) {
       return CallMessage.Call.TAKEN_FOR_A_QUERY;
     }
+    if (Catalog.objectionToResult(method, call.resultMark()) instanceof Answer refusal) {
+      return refusal;
+    }
     if (!call.id().named()
         && (call.floor() < 0
             || call.floor() > call.id().sequence()

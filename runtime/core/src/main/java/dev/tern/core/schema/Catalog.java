@@ -135,6 +135,19 @@ public final class Catalog {
             : "this node's build has no such actor type; check that its jar is deployed to every node");
   }
 
+  /**
+   * Null unless a caller would read a method's result as another type. It is not final, for the
+   * same reason as {@link #lacking}.
+   */
+  public static Answer.@Nullable Refused objectionToResult(ActorMethod method, int expectedMark) {
+    return expectedMark == 0 || expectedMark == method.resultMark()
+        ? null
+        : new Answer.Refused(
+            Answer.Cause.STORE_UNAVAILABLE,
+            "in this node's build %s.%s returns %s, and in the caller's another type; give both the same build"
+                .formatted(method.type().name(), method.name(), method.result().describe()));
+  }
+
   public Collection<ActorType<?>> types() {
     return Collections.unmodifiableCollection(byName.values());
   }

@@ -33,6 +33,7 @@ public final class Schema {
   private static final int HAS_EFFECTS = 1;
   private static final int HAS_ALL_MARKS = 2;
   private static final int HAS_TASKS = 4;
+  private static final int HAS_RESULTS = 8;
 
   /** Of a build without actors. */
   public static final Schema EMPTY = of(List.of());
@@ -44,7 +45,9 @@ public final class Schema {
       List<StoredMethod> updates,
       List<StoredMethod> tasks) {}
 
-  record StoredMethod(String name, List<ActorMethod.Parameter> parameters) {}
+  /** {@code numbers} are the primitives in its result that no struct holds, and so bear no type. */
+  record StoredMethod(
+      String name, List<ActorMethod.Parameter> parameters, List<Shape.Primitive> numbers) {}
 
   /** Most who hold a schema only pass it on, so it is parsed when it is compared. */
   private final byte[] bytes;
@@ -128,9 +131,17 @@ public final class Schema {
   private static List<StoredMethod> stored(ActorType<?> type, ActorMethod.Kind kind) {
     return type.methods().stream()
         .filter(it -> it.kind() == kind)
-        .map(it -> new StoredMethod(it.storedName(), it.parameters()))
+        .map(
+            it ->
+                new StoredMethod(it.storedName(), it.parameters(), numbersIn(it.result()).toList()))
         .sorted(Comparator.comparing(StoredMethod::name))
         .toList();
+  }
+
+  private static Stream<Shape.Primitive> numbersIn(Shape shape) {
+    return shape instanceof Shape.Primitive it
+        ? Stream.of(it)
+        : shape.arguments().stream().flatMap(Schema::numbersIn);
   }
 
   private static Schema of(boolean hasEffects, List<StoredType> types, TypeQualifiers marks) {
@@ -150,24 +161,27 @@ public final class Schema {
   private static byte[] encode(boolean hasEffects, List<StoredType> types, TypeQualifiers marks) {
     ShapeTable shapes = new ShapeTable(marks);
     int flags = (hasEffects ? HAS_EFFECTS : 0) | (marks.ofCollections() ? HAS_ALL_MARKS : 0);
-    boolean withTasks = marks == TypeQualifiers.ALL;
-    Output out = new Output().writeByte(flags | (withTasks ? HAS_TASKS : 0));
-    out.writeList(types, (type, _) -> write(type, withTasks, shapes, out));
+    flags |= (marks.ofTasks() ? HAS_TASKS : 0) | (marks == TypeQualifiers.ALL ? HAS_RESULTS : 0);
+    Output out = new Output().writeByte(flags);
+    out.writeList(types, (type, _) -> write(type, marks, shapes, out));
     return out.toBytes();
   }
 
-  private static void write(StoredType type, boolean withTasks, ShapeTable shapes, Output out) {
+  private static void write(StoredType type, TypeQualifiers marks, ShapeTable shapes, Output out) {
     out.writeString(type.name()).writeByte(type.kind().ordinal());
     shapes.writeActor(type.state(), out);
-    write(type.updates(), shapes, out);
-    if (withTasks) {
-      write(type.tasks(), shapes, out);
+    out.writeList(type.updates(), (it, _) -> write(it, marks, shapes, out));
+    if (marks.ofTasks()) {
+      out.writeList(type.tasks(), (it, _) -> write(it, marks, shapes, out));
     }
   }
 
-  private static void write(List<StoredMethod> methods, ShapeTable shapes, Output out) {
-    out.writeList(
-        methods, (it, _) -> shapes.writeParameters(it.parameters(), out.writeString(it.name())));
+  private static void write(
+      StoredMethod method, TypeQualifiers marks, ShapeTable shapes, Output out) {
+    shapes.writeParameters(method.parameters(), out.writeString(method.name()));
+    if (marks == TypeQualifiers.ALL) {
+      out.writeList(method.numbers(), (it, _) -> out.writeByte(it.ordinal()));
+    }
   }
 
   /** The same for all builds that store the same, whatever their code does. */
@@ -184,6 +198,7 @@ public final class Schema {
   List<Long> fingerprints() {
     return List.of(
         fingerprint,
+        withOnly(TypeQualifiers.TASKS).fingerprint,
         withOnly(TypeQualifiers.COLLECTIONS).fingerprint,
         withOnly(TypeQualifiers.CLASSES).fingerprint,
         withOnly(TypeQualifiers.NONE).fingerprint);
@@ -220,8 +235,13 @@ public final class Schema {
                     hasTasks() ? in.readList(_ -> readMethod(shapes, in)) : List.of()));
   }
 
-  private static StoredMethod readMethod(ShapeTable shapes, Input in) {
-    return new StoredMethod(in.readString(), shapes.readParameters(in));
+  private StoredMethod readMethod(ShapeTable shapes, Input in) {
+    return new StoredMethod(
+        in.readString(),
+        shapes.readParameters(in),
+        (bytes[0] & HAS_RESULTS) != 0
+            ? in.readList(_ -> in.readEnum(Shape.Primitive.values()))
+            : List.of());
   }
 
   public static Schema read(Input in) {

@@ -16,7 +16,14 @@ public enum TypeQualifiers {
   INITIAL_VALUES,
 
   /** It has no such digests, and has the parameters of tasks. */
+  TASKS,
+
+  /** It also has the bare numbers in the results of updates and tasks. */
   ALL;
+
+  boolean ofTasks() {
+    return compareTo(TASKS) >= 0;
+  }
 
   boolean ofCollections() {
     return compareTo(COLLECTIONS) >= 0;

@@ -357,7 +357,8 @@ public final class CallAttempt implements Runnable, UpdateOrigin {
             call.repeated(),
             call.era(),
             call.caller(),
-            call.bornMs());
+            call.bornMs(),
+            call.resultMark());
     stripped = true;
     staged = answer;
     list.hold(this, weightBytes() - heldBytes);

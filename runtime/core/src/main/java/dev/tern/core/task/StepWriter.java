@@ -67,7 +67,7 @@ final class StepWriter {
 
   /** Takes an answer that the code is about to be told. */
   void hear(TaskCall call, Answer answer) {
-    heard.add(new Told(call.number, answer));
+    heard.add(new Told(call.number, answer, call.resultMark));
     // A later run would find that the time of such a read is up.
     boolean isDated = call.kind == Kind.READ && call.isTimed() && call.number < loggedCalls;
     withOutcome.set(call.number, call.logged || isDated);

@@ -117,6 +117,9 @@ final class TaskCall {
   /** Whether it is an update whose future fails if the result is missing. */
   boolean needsResult;
 
+  /** That of the result which the code reads, or 0. */
+  int resultMark;
+
   private long lastSentMs;
 
   /** The floor of an update that has no postmark. */

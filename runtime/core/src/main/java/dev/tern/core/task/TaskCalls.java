@@ -355,6 +355,7 @@ final class TaskCalls {
             false,
             it.arguments())
         .withCaller(callerName)
+        .withResultMark(it.method().resultMark())
         .withBornMs(it.bornMs());
   }
 
@@ -380,6 +381,7 @@ final class TaskCalls {
     int mark = content.addTo(new CallsDigester(catalog, 0)).mark();
     TaskCall asked =
         new TaskCall(numbers.numberFor(mark), content.kind(), limitMs, sender, listener);
+    asked.resultMark = content.request() instanceof Request it ? it.method().resultMark() : 0;
     numbers.add(
         asked.number,
         mark,

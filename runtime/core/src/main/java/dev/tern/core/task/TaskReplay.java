@@ -112,7 +112,8 @@ final class TaskReplay {
   /** Returns false if the replay has ended, or goes on later. */
   private boolean replayAnswer(int step, int index) {
     Told told = steps.get(step).heard().get(index);
-    if (!(open.get(told.call()) instanceof TaskCall call)) {
+    if (!(open.get(told.call()) instanceof TaskCall call)
+        || told.hasOtherResultThan(call.resultMark)) {
       diverged();
       return false;
     }

@@ -31,8 +31,13 @@ record TaskStep(
     Map<Integer, InDoubtUpdate> amended,
     @Nullable CallsDigest digest,
     boolean onlyOutcomes) {
-  /** An answer to one of the task's calls, which are numbered from 0 as they are made. */
-  record Told(int call, Answer answer) {
+  /**
+   * An answer to one of the task's calls, which are numbered from 0 as they are made.
+   *
+   * @param resultMark that of the type which its result has, or 0. Disk format 7 had none.
+   */
+  record Told(int call, Answer answer, int resultMark) {
+    private static final int HAS_RECEIPT = 1;
     private static final Answer RETRACTION = new Answer.InDoubt("(retracted)");
 
     /**
@@ -40,7 +45,14 @@ record TaskStep(
      * goes on under its next id.
      */
     static Told retraction(int call) {
-      return new Told(call, RETRACTION);
+      return new Told(call, RETRACTION, 0);
+    }
+
+    /** Whether a build that expects this mark would read the result as another type. */
+    boolean hasOtherResultThan(int expectedMark) {
+      return resultMark != 0
+          && resultMark != expectedMark
+          && (answer instanceof Answer.Confirmed || answer instanceof Answer.Tentative);
     }
 
     boolean isRetraction() {
@@ -50,19 +62,21 @@ record TaskStep(
     private static Told read(Input in) {
       int call = in.readVarInt();
       Answer answer = AnswerCodec.read(in);
+      int flags = in.readVarInt();
       return new Told(
           call,
-          in.readBoolean()
+          (flags & HAS_RECEIPT) != 0
               ? ((Answer.Tentative) answer).withReceipt(UpdateReceipt.parse(in.readString()))
-              : answer);
+              : answer,
+          flags >>> 1);
     }
 
     private void write(Output out) {
       AnswerCodec.write(answer, out.writeVarLong(call));
       if (answer instanceof Answer.Tentative it && it.receipt() != null) {
-        out.writeBoolean(true).writeString(it.receipt().token());
+        out.writeVarLong(resultMark << 1 | HAS_RECEIPT).writeString(it.receipt().token());
       } else {
-        out.writeBoolean(false);
+        out.writeVarLong(resultMark << 1);
       }
     }
   }

@@ -51,6 +51,10 @@ public final class TaskUpdateRelay {
       answer(from, relay, catalog.lacking(call.actor()));
       return;
     }
+    if (Catalog.objectionToResult(method, call.resultMark()) instanceof Answer objection) {
+      answer(from, relay, objection);
+      return;
+    }
     Request request =
         Request.of(method, call.actor().key(), call.arguments())
             .withIfVersion(call.ifVersion())

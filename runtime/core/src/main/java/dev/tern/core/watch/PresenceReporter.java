@@ -77,7 +77,7 @@ final class PresenceReporter implements Peer {
     byte[] report =
         new PresenceReport(question.method(), question.arguments(), nowMs - aliveAtMs).toBytes();
     String name = CallerNames.isPlayer(caller) ? caller : CallerNames.ofWatch(question.arguments());
-    WatchKey asked = new WatchKey(question.actor(), LetterBatch.METHOD, View.LATEST, report);
+    WatchKey asked = new WatchKey(question.actor(), LetterBatch.METHOD, View.LATEST, report, 0);
     topics.desk.door.accept(this, asked.call().withCaller(name));
   }
 

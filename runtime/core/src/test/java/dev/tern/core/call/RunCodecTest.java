@@ -112,7 +112,8 @@ final class RunCodecTest {
               odd() > 0,
               odd(),
               "c".repeat(odd()),
-              1000L - odd()));
+              1000L - odd(),
+              odd()));
     }
     return calls;
   }

@@ -18,7 +18,7 @@ final class TaskStepTest {
   void aStepThatABuildOfDiskFormat3WroteIsRead() {
     Input in = new Input(HexFormat.of().parseHex("0101000702090000fffffffffffffffd02"));
 
-    TaskStep.Told told = new TaskStep.Told(1, new Answer.Confirmed(7, new byte[] {9}));
+    TaskStep.Told told = new TaskStep.Told(1, new Answer.Confirmed(7, new byte[] {9}), 0);
     assertThat(TaskStep.read(in, 320, 20, NOON))
         .usingRecursiveComparison()
         .isEqualTo(new TaskStep(List.of(told), -3, new InDoubtUpdate(2, 0, 300)));

@@ -47,6 +47,11 @@ public interface ActorMethod {
     return Shape.Primitive.VOID;
   }
 
+  /** The {@linkplain Shape#mark mark} of its result, whose bytes do not say what type it has. */
+  default int resultMark() {
+    return result() == Shape.Primitive.VOID ? 0 : result().mark();
+  }
+
   /** Whether it is answered only once another region holds what the answer rests on. */
   default boolean survivesRegion() {
     return type().survivesRegion(id());

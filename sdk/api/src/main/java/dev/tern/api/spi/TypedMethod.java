@@ -20,8 +20,20 @@ public record TypedMethod<R extends @Nullable Object>(
     int id,
     Kind kind,
     List<Parameter> parameters,
-    Codec<R> codec)
+    Codec<R> codec,
+    int resultMark)
     implements ActorMethod {
+
+  public TypedMethod(
+      ActorType<?> type,
+      String name,
+      String storedName,
+      int id,
+      Kind kind,
+      List<Parameter> parameters,
+      Codec<R> codec) {
+    this(type, name, storedName, id, kind, parameters, codec, codec.shape().mark());
+  }
 
   @Override
   public Shape result() {

@@ -97,6 +97,11 @@ final class TaskAcrossBuildsTest {
     itIsFinishedAfterAChangeOfTypes(pattern, replacement);
   }
 
+  @Test
+  void itIsListedIfItWouldReadALoggedResultAsAnotherType() {
+    assertListedUnder(FIRST, "long quote", "double quote", "the same calls");
+  }
+
   /** A node refuses such a build as its first on those disks. */
   @Test
   void butAfterADropItIsListedAndEndsUnderItsOwnBuild() {

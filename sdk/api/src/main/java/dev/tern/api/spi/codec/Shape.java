@@ -44,6 +44,14 @@ public sealed interface Shape {
     };
   }
 
+  /**
+   * A small number that tells this type from others, down to the structs in it, whose fields bear
+   * their own types. It is 0 for {@code void}.
+   */
+  default int mark() {
+    return Signatures.markOf(this);
+  }
+
   /** The same without {@link OrNull}, which changes no byte. */
   default Shape bare() {
     return this instanceof OrNull(Shape value) ? value.bare() : this;

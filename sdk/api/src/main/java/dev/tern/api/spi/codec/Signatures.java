@@ -21,6 +21,9 @@ final class Signatures {
   /** Of a field that has no value any more; see {@link Migrations}. */
   static final int MIGRATED = 63;
 
+  /** It leaves a bit for a flag beside it. */
+  private static final int MOST_MARK = (1 << 30) - 1;
+
   private static final int MAX_TYPE_DEPTH = 16;
 
   private Signatures() {}
@@ -39,6 +42,15 @@ final class Signatures {
       case Shape.OptionalOf(Shape value) -> write(value, out.writeByte(OPTIONAL));
       case Shape.OrNull(Shape value) -> write(value, out);
     };
+  }
+
+  /** See {@link Shape#mark}. */
+  static int markOf(Shape shape) {
+    int mark = 0;
+    for (byte code : write(shape, new Output(8)).toBytes()) {
+      mark = 67 * mark + code;
+    }
+    return mark & MOST_MARK;
   }
 
   /** Reads the rest of a signature that starts with {@code code}. */
