@@ -40,7 +40,7 @@ final class ChangedResultTest {
 
     assertThat(List.of(earned, read))
         .allMatch(it -> it instanceof Answer.Refused no && no.reason().contains("returns double"));
-    assertThat(watched).singleElement().isInstanceOf(Answer.Refused.class);
+    assertThat(watched).singleElement().isInstanceOf(Answer.Invalid.class);
     assertThat(scenario.settled(scenario.inWest, request(ofHosts, "gold")))
         .isInstanceOfSatisfying(Answer.Confirmed.class, it -> assertThat(it.version()).isZero());
   }
