@@ -32,7 +32,8 @@ final class StoppableType<A> implements ActorType<A> {
     boolean stopsSaving();
   }
 
-  private record Method(ActorType<?> type, String name, int id, Kind kind) implements ActorMethod {}
+  private record Method(ActorType<?> type, String name, int id, Kind kind, int resultMark)
+      implements ActorMethod {}
 
   private final ActorType<A> plain;
   private final Judge judge;
@@ -42,7 +43,7 @@ final class StoppableType<A> implements ActorType<A> {
     this.plain = plain;
     this.judge = judge;
     for (ActorMethod it : plain.methods()) {
-      methods.put(it.id(), new Method(this, it.name(), it.id(), it.kind()));
+      methods.put(it.id(), new Method(this, it.name(), it.id(), it.kind(), it.resultMark()));
     }
   }
 

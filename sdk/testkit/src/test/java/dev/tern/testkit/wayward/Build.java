@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 public record Build(Instances instances) implements ActorType<Wayward> {
   private static final WaywardType TYPE = WaywardType.INSTANCE;
 
-  private record Method(ActorType<?> type, String name, int id, Kind kind) implements ActorMethod {}
+  private record Method(ActorType<?> type, String name, int id, Kind kind, int resultMark)
+      implements ActorMethod {}
 
   /** The same call, as a client of this build makes it. */
   public Request rebuild(Request it) {
@@ -45,7 +46,7 @@ public record Build(Instances instances) implements ActorType<Wayward> {
   @Override
   public List<ActorMethod> methods() {
     return TYPE.methods().stream()
-        .<ActorMethod>map(it -> new Method(this, it.name(), it.id(), it.kind()))
+        .<ActorMethod>map(it -> new Method(this, it.name(), it.id(), it.kind(), it.resultMark()))
         .toList();
   }
 
