@@ -1,5 +1,6 @@
 package dev.tern.core.standby;
 
+import dev.tern.core.Check;
 import dev.tern.core.standby.StandbyHeader.Role;
 import dev.tern.core.store.LogVector;
 import java.util.ArrayList;
@@ -105,13 +106,38 @@ public record StandbyGroup(Rows rows) {
     }
   }
 
-  private StandbyHeader ship(StandbyHeader was, StandbyRequest.Ship ship) {
-    long term = ship.stored().term();
-    if (was.sealed() || was.role() != Role.STANDBY || term < was.term()) {
+  /**
+   * What a group holds once it has logged a request, which needs neither its rows nor the span's
+   * entries. More may be settled by then than this says.
+   */
+  public static StandbyHeader afterLogging(StandbyHeader was, StandbyRequest.Ship ship) {
+    if (!takes(was, ship)) {
       return was;
     }
-    StandbyHeader next = applyHeld(was.as(Role.STANDBY, false, term), ship.stored());
-    return append(next, ship.span(), ship.stored());
+    StandbyHeader next = was.as(Role.STANDBY, false, ship.stored().term());
+    return extendsHeld(was, ship.span()) ? next.at(ship.span().through(), was.settled()) : next;
+  }
+
+  private static boolean takes(StandbyHeader was, StandbyRequest.Ship ship) {
+    return !was.sealed() && was.role() == Role.STANDBY && ship.stored().term() >= was.term();
+  }
+
+  private static boolean extendsHeld(StandbyHeader was, LogSpan span) {
+    long end = was.through().position();
+    return span.after() <= end && span.through().position() > end;
+  }
+
+  private StandbyHeader ship(StandbyHeader was, StandbyRequest.Ship ship) {
+    if (!takes(was, ship)) {
+      return was;
+    }
+    LogVector stored = ship.stored();
+    StandbyHeader next =
+        append(applyHeld(was.as(Role.STANDBY, false, stored.term()), stored), ship.span(), stored);
+    Check.that(
+        next.at(next.through(), was.settled()).equals(afterLogging(was, ship)),
+        "a standby holds other than it has answered");
+    return next;
   }
 
   private StandbyHeader keep(StandbyHeader was, StandbyRequest.Keep keep) {
@@ -135,10 +161,10 @@ public record StandbyGroup(Rows rows) {
 
   /** Takes a span that leaves no gap. What is {@code stored} with all its needs is never held. */
   private StandbyHeader append(StandbyHeader was, LogSpan span, @Nullable LogVector stored) {
-    long end = was.through().position();
-    if (span.after() > end || span.through().position() <= end) {
+    if (!extendsHeld(was, span)) {
       return was;
     }
+    long end = was.through().position();
     long settled = was.settled();
     boolean holding = stored == null || settled < end;
     for (ShippedEntry entry : span.entries()) {

@@ -4,6 +4,7 @@ import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
 import dev.tern.core.store.LogVector;
+import java.util.List;
 
 /** What a {@link StandbyGroup} logs and applies. Each is harmless to repeat. Tags are on disk. */
 public sealed interface StandbyRequest {
@@ -52,6 +53,15 @@ public sealed interface StandbyRequest {
       case 6 -> new TakeOver(LogVector.read(in));
       default -> throw new Malformed("unknown kind of request to a standby");
     };
+  }
+
+  /** As {@link #read}, but the span of a {@link Ship} is left without its entries. */
+  static StandbyRequest readWithoutEntries(Input in) {
+    if (in.array()[in.position()] != 1) {
+      return read(in);
+    }
+    in.skip(1);
+    return new Ship(LogVector.read(in), new LogSpan(in.readVarLong(), LogPoint.read(in), List.of()));
   }
 
   default Output write(Output out) {

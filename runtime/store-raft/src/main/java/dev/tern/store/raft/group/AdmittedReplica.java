@@ -11,6 +11,7 @@ import dev.tern.store.raft.group.guard.RejoinGuard;
 import dev.tern.store.raft.group.log.DurableFolders;
 import java.io.IOException;
 import java.util.Collection;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,6 +31,8 @@ final class AdmittedReplica {
   final PreVote elections;
   final LeaderOperations leadership;
   final SafeToStopCheck spareCheck;
+  final BacklogSchedule folding;
+  private final SnapshotLender lender;
   private final Proposals proposals;
   private final ProposalBatcher beat;
   private final AdaptiveTimeout patience;
@@ -49,6 +52,8 @@ final class AdmittedReplica {
   private final SnapshotSchedule schedule;
   private long snapshotNotBeforeMs = Long.MIN_VALUE;
   private boolean snapshotWanted;
+  private boolean twoSnapshotsWanted;
+  private CompletableFuture<Void> jobsEnded = CompletableFuture.completedFuture(null);
   private long measureDiskAtMs = Long.MIN_VALUE;
   private long usableBytes;
   private int failedSnapshots;
@@ -104,10 +109,15 @@ final class AdmittedReplica {
     schedule =
         new SnapshotSchedule(
             context.settings().snapshotLogBytes(), context.loop().random(), context.nowMs());
+    folding =
+        new BacklogSchedule(
+            context, disk, applier.backlog, this::usableBytes, this::dropLogSoon, onFailure);
+    lender = new SnapshotLender(context, disk);
   }
 
   /** Blocks. Nothing else may be called before it returns. */
   void start() throws IOException {
+    folding.copier.start();
     engine.start(verdict, calls, patience);
     patience.start();
   }
@@ -227,6 +237,8 @@ final class AdmittedReplica {
         leadership.take(envelope);
         spareCheck.take(envelope);
       }
+      case PIECE_WANTED -> lender.answer(envelope);
+      case PIECE -> folding.copier.take(envelope);
       case QUESTION, SALVAGE, SALVAGED, NEEDED, REPLACED, OUTGROWN, PROBE -> {} // Not for JRaft.
       case RECORD_OFFER, RECORD_TAKEN -> {}
     }
@@ -247,6 +259,7 @@ final class AdmittedReplica {
     recordColdStart();
     leadership.tick();
     barriers.tick();
+    folding.tick(engine.holdsOffice() ? context.self() : elections.leader());
     if (context.nowMs() >= snapshotNotBeforeMs
         && (snapshotWanted || (snapshotDue() && !logStillNeeded()))) {
       snapshot();
@@ -257,12 +270,20 @@ final class AdmittedReplica {
     snapshotWanted = true;
   }
 
+  /** One snapshot would keep a long log until the next, and so twice as much on the disk. */
+  private void dropLogSoon() {
+    snapshotWanted = true;
+    twoSnapshotsWanted = true;
+  }
+
   /**
    * The log goes only with the second snapshot after it, which also ends the parity of older ones.
    */
   boolean purgeThrough(long index) {
     snapshotWanted |= disk.log.purgeAwaitsSnapshot() && !logStillNeeded();
-    return disk.log.purgeThrough(index) && disk.damage.lost().equals(LogPosition.NONE);
+    return disk.log.purgeThrough(index)
+        && disk.damage.lost().equals(LogPosition.NONE)
+        && folding.copier.isEmpty();
   }
 
   /** How many in a row the machine has failed to write. */
@@ -277,7 +298,9 @@ final class AdmittedReplica {
   private boolean snapshotDue() {
     SnapshotManifest last = disk.snapshot();
     return schedule.isDue(
-        disk.log.writtenBytes(), last == null ? 0 : last.bytes(), context.nowMs());
+        disk.log.writtenBytes() - applier.backlog.weightBytes(),
+        last == null ? 0 : last.bytes(),
+        context.nowMs());
   }
 
   /**
@@ -350,7 +373,8 @@ final class AdmittedReplica {
     boolean saved = status.isOk();
     if (saved) {
       schedule.taken(writtenBytes, context.nowMs());
-      snapshotWanted = false;
+      snapshotWanted = twoSnapshotsWanted;
+      twoSnapshotsWanted = false;
       failedSnapshots = 0;
     } else if (status.getRaftError() == RaftError.EAGAIN) {
       failedSnapshots++;
@@ -359,8 +383,15 @@ final class AdmittedReplica {
     snapshotNotBeforeMs = context.nowMs() + (saved ? 0 : SNAPSHOT_RETRY_MS);
   }
 
-  /** Answers all who wait. The engine is stopped separately, as that blocks. */
+  /** Blocks until JRaft's threads and its own jobs have ended. Call {@link #close} first. */
+  void stop() throws InterruptedException {
+    engine.stop();
+    context.background().await(jobsEnded);
+  }
+
+  /** Answers all who wait. */
   void close() {
+    jobsEnded = folding.close();
     proposals.close();
     barriers.close();
     leadership.close();

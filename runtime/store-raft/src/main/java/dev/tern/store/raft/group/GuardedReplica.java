@@ -392,6 +392,13 @@ final class GuardedReplica implements Replica, ReplicaRun.Owner {
   }
 
   @Override
+  public void applyBacklog() {
+    if (member() instanceof AdmittedReplica member) {
+      member.folding.applySoon();
+    }
+  }
+
+  @Override
   public boolean purgeThrough(long index) {
     return member() instanceof AdmittedReplica member && member.purgeThrough(index);
   }

@@ -10,13 +10,11 @@ import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.error.RaftException;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
-import dev.tern.api.spi.Input;
 import dev.tern.core.Check;
 import dev.tern.store.raft.group.Proposals.Proposal;
 import dev.tern.store.raft.group.guard.LogPosition;
 import dev.tern.store.raft.group.log.DurableFolders;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Drives the {@link ReplicatedStateMachine} on JRaft's apply thread. */
 final class LogApplier extends StateMachineAdapter {
+  final Backlog backlog;
   private final ReplicaContext context;
   private final ReplicaStorage disk;
   private final Consumer<Exception> onFailure;
@@ -53,9 +52,10 @@ final class LogApplier extends StateMachineAdapter {
     this.onFailure = onFailure;
     this.onProgress = onProgress;
     machineIndex = disk.machine.appliedIndex();
+    backlog = new Backlog(disk.log, disk.machine);
   }
 
-  /** The last entry applied, not counting those that only change the members. */
+  /** The last entry applied or put in the backlog, but for those that only change the members. */
   long appliedIndex() {
     return appliedIndex;
   }
@@ -87,16 +87,13 @@ final class LogApplier extends StateMachineAdapter {
             index > machineIndex || !(entries.done() instanceof Proposal),
             "a new entry has the index of one that the machine already holds");
         if (index > machineIndex) {
-          ByteBuffer data = entries.getData();
-          Input entry =
-              new Input(data.array(), data.arrayOffset() + data.position(), data.remaining());
-          byte[] result = disk.machine.apply(index, entries.getTerm(), entry);
+          byte[] result = backlog.take(index, term, entries.getData());
           if (entries.done() instanceof Proposal proposal) {
             answered.add(proposal.applied(result));
           }
         }
       }
-      disk.machine.endBatch();
+      backlog.endBatch();
     } catch (IOException | RuntimeException e) {
       onFailure.accept(e);
       throw new IllegalStateException("the machine failed", e); // JRaft then applies no more.
@@ -124,6 +121,7 @@ final class LogApplier extends StateMachineAdapter {
             () -> {
               Status status = Status.OK();
               try {
+                applyBacklog();
                 Path folder = disk.snapshots.getFileSystem().getPath(writer.getPath());
                 written =
                     SnapshotManifest.save(
@@ -147,6 +145,16 @@ final class LogApplier extends StateMachineAdapter {
               }
               done.run(status);
             });
+  }
+
+  /** The log that it waits in goes with the next snapshot. */
+  private void applyBacklog() throws IOException {
+    try {
+      backlog.apply();
+    } catch (IOException | RuntimeException e) {
+      onFailure.accept(e);
+      throw e;
+    }
   }
 
   /**
@@ -173,7 +181,7 @@ final class LogApplier extends StateMachineAdapter {
       if (snapshot.position().index() > machineIndex) {
         disk.repair.keepOnly(snapshot);
         disk.repair.verify(folder);
-        disk.machine.load(files);
+        backlog.load(files);
         machineIndex = disk.machine.appliedIndex();
       }
       disk.adopt(snapshot);

@@ -56,7 +56,10 @@ record RaftEnvelope(
     PROBE,
     /** From a replica that has closed; see {@link RunHandover}. */
     RECORD_OFFER,
-    RECORD_TAKEN
+    RECORD_TAKEN,
+    /** Asks for a {@link SnapshotPiece}. */
+    PIECE_WANTED,
+    PIECE
   }
 
   private static final Kind[] KINDS = Kind.values();

@@ -89,6 +89,12 @@ public interface Replica {
   void declareGone(Address member);
 
   /**
+   * Has the machine apply the entries that it has put off, if any, and gives up what was being
+   * copied of another replica's snapshot. Call it on the loop.
+   */
+  void applyBacklog();
+
+  /**
    * Sets about having no entry up to an index in the log's files, and no snapshot that is not
    * beyond it. Returns whether that is so. Ask on the loop, again and again, while entries keep
    * coming.

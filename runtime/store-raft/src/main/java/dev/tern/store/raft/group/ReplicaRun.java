@@ -364,7 +364,7 @@ final class ReplicaRun {
       last.close();
       // JRaft stops only once a snapshot under way is done, and the group has no slack till then.
       then(() -> Objects.requireNonNull(diskToClose).machine.hurry());
-      then(last.engine::stop);
+      then(last::stop);
       if (planned) {
         then(() -> Objects.requireNonNull(diskToClose).machine.flush());
       }

@@ -4,12 +4,13 @@ import dev.tern.api.spi.Input;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The state that a group replicates. It need not fsync as it applies: after a crash, the log is
  * replayed from whatever {@link #appliedIndex} survived.
  *
- * <p>All methods but {@link #coldStart}, {@link #save}, {@link #files}, {@link #sizeBytes}, {@link
+ * <p>All methods but {@link #coldStart}, {@link #preview}, {@link #save}, {@link #files}, {@link #sizeBytes}, {@link
  * #verify} and {@link #hurry} are called one at a time, off the loop. A method that throws {@link
  * CorruptData} has the machine rebuilt from a sound copy. After any other exception, such as a full
  * disk, the machine is closed and opened again.
@@ -18,6 +19,22 @@ public interface ReplicatedStateMachine extends AutoCloseable {
   /** Opens the machine kept in a folder, or an empty one if the folder is empty. */
   interface Opener {
     ReplicatedStateMachine open(Path folder) throws IOException;
+  }
+
+  /** Answers entries ahead of the machine, which may then apply them much later. */
+  interface Preview {
+    /**
+     * It is given every entry in turn, beginning with the first that the machine lacks.
+     *
+     * @return what the proposer is told, or null if the entry must be applied now. The machine then
+     *     has every entry before the next is given.
+     */
+    byte @Nullable [] answer(Input entry) throws IOException;
+  }
+
+  /** A new one. Most machines have every entry applied at once. */
+  default Preview preview() {
+    return _ -> null;
   }
 
   /**

@@ -40,10 +40,13 @@ final class StandbyRows implements StandbyGroup.Rows {
     this.index = index;
     this.tables = tables;
     this.writer = writer;
-    header =
-        PrivateRows.read(HEADER, tables) instanceof Input row
-            ? StandbyHeader.read(row)
-            : StandbyHeader.EMPTY;
+    header = headerOf(tables);
+  }
+
+  static StandbyHeader headerOf(Tables tables) throws IOException {
+    return PrivateRows.read(HEADER, tables) instanceof Input row
+        ? StandbyHeader.read(row)
+        : StandbyHeader.EMPTY;
   }
 
   /** Whether the shards follow another store's log. */
@@ -62,9 +65,7 @@ final class StandbyRows implements StandbyGroup.Rows {
    * No entry up to this position is held, now or later. It is 0 in a store that was never a guest.
    */
   static long settled(Tables tables) throws IOException {
-    return PrivateRows.read(HEADER, tables) instanceof Input row
-        ? StandbyHeader.read(row).settled()
-        : 0;
+    return headerOf(tables).settled();
   }
 
   /** Applies the entry, and returns its answer. */

@@ -106,6 +106,11 @@ public final class TableMachine implements ReplicatedStateMachine {
         : open.apply(index, byRules);
   }
 
+  @Override
+  public Preview preview() {
+    return rules instanceof RegionRules ? new StandbyPreview(this) : _ -> null;
+  }
+
   /** The form in which a leader must log an entry that it has been sent. */
   public byte[] toLog(byte[] entry) {
     return cuts.toLog(entry);

@@ -37,6 +37,8 @@ public final class ReplicaPurge {
     if (!(held.servingMachine() instanceof TableMachine machine)) {
       return PurgeProgress.NOT_READY;
     }
+    // The mark may be among what a standby has only logged, and a copy may bring old rows back.
+    held.replica().applyBacklog();
     List<Address> members = held.replica().members();
     if (machine.compacted(shard) instanceof TableMachine.Compacted it && it.mark() >= mark) {
       return new PurgeProgress(
