@@ -5,6 +5,7 @@ import dev.tern.simulator.rollback.RollbackSimulation;
 import dev.tern.simulator.standby.BackupSimulation;
 import dev.tern.simulator.standby.MixedSimulation;
 import dev.tern.simulator.standby.StandbySimulation;
+import dev.tern.simulator.store.GuestSimulation;
 import dev.tern.simulator.store.StoreSimulation;
 import dev.tern.testkit.rooms.RoomSimulation;
 import dev.tern.testkit.simulation.ReceiptSimulation;
@@ -18,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 public enum SeedKind {
   /** The replicated store, with its founding, its guard and its placement, on failing disks. */
   STORE(4, StoreSimulation::run),
+
+  /** A standby's replicas, which fold late or copy, on failing disks. Ask for it. */
+  GUESTS(0, GuestSimulation::run),
 
   /** Calls, watches and letters under faults, joins and leaves. It has all the other seeds. */
   CALLS(0, SeedKind::calls),

@@ -25,7 +25,7 @@ final class DisksLeft {
   /** Stops the region. Its disks must yield every write that had been confirmed by a time. */
   static void requireWritesBy(StoreCluster cluster, long nanos) {
     cluster.machines.forEach(machine -> machine.halt(false));
-    try (StoppedStore left = open(cluster)) {
+    try (StoppedStore left = open(cluster, cluster.machines)) {
       for (int shard : cluster.shape.shards()) {
         long[] confirmed = cluster.history.writesBy(cluster.subject(shard), nanos);
         if (Stream.concat(Stream.of(left.entries(shard)), left.rivals(shard).stream())
@@ -48,10 +48,10 @@ final class DisksLeft {
   }
 
   /** As the command does, it leaves out a disk that does not say which store it is of. */
-  private static StoppedStore open(StoreCluster cluster) throws IOException {
+  static StoppedStore open(StoreCluster cluster, List<StoreMachine> machines) throws IOException {
     List<StoppedReplicas.Node> nodes = new ArrayList<>();
     List<StoreIdentity> stores = new ArrayList<>();
-    for (StoreMachine machine : cluster.machines) {
+    for (StoreMachine machine : machines) {
       Path folder = machine.disk.copy().mount().resolve("store");
       if (StoreIdentity.onDisk(folder).orElse(null) instanceof StoreIdentity store) {
         nodes.add(new StoppedReplicas.Node(machine.self.address(), folder));

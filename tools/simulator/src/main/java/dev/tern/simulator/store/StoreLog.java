@@ -10,6 +10,7 @@ import java.io.UncheckedIOException;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletionException;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import org.slf4j.Marker;
@@ -51,6 +52,14 @@ final class StoreLog implements AutoCloseable {
               Map.entry("Scrubbing group", "store: a scrub found damage that it could not mend"),
               Map.entry("may be the last copy", "store: a possible last copy was kept")));
 
+  /** The same, for what only a standby's replicas do. */
+  static final Map<String, String> GUEST_BRANCHES =
+      new TreeMap<>(
+          Map.of(
+              "went on from its leader's snapshot", "guest: a follower copied a snapshot",
+              "applies its backlog", "guest: a follower did without a copy",
+              "could not copy", "guest: a copy failed"));
+
   private static final ThreadLocal<StoreLog> CURRENT = new ThreadLocal<>();
 
   static {
@@ -78,12 +87,10 @@ final class StoreLog implements AutoCloseable {
     Throwable thrown = given == null ? tuple.getThrowable() : given;
     String line = tuple.getMessage() + (thrown == null ? "" : ": " + thrown);
     world.trace(() -> "log: " + line);
-    BRANCHES.forEach(
-        (words, counter) -> {
-          if (line.contains(words)) {
-            world.count(counter);
-          }
-        });
+    Stream.of(BRANCHES, GUEST_BRANCHES)
+        .flatMap(it -> it.entrySet().stream())
+        .filter(it -> line.contains(it.getKey()))
+        .forEach(it -> world.count(it.getValue()));
     if (isDefect(thrown)) {
       world.after(
           0,

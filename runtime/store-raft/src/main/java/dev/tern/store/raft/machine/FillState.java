@@ -11,7 +11,7 @@ import dev.tern.core.standby.LogPoint;
  * @param at the end of the region's log that it has applied
  */
 public record FillState(long term, LogPoint at, FillPage.Place next) {
-  static final FillState NONE = new FillState(0, LogPoint.START, FillPage.Place.START);
+  public static final FillState NONE = new FillState(0, LogPoint.START, FillPage.Place.START);
 
   public static FillState read(Input in) {
     return new FillState(in.readVarLong(), LogPoint.read(in), FillPage.Place.read(in));

@@ -1,0 +1,181 @@
+package dev.tern.simulator.store;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import dev.tern.core.Limits;
+import dev.tern.core.store.StoppedStore;
+import dev.tern.core.store.Store;
+import dev.tern.simulator.store.StoreEpisodes.Episode;
+import dev.tern.store.raft.group.ReplicaHealth;
+import dev.tern.store.raft.node.ReplicaPurge.PurgeProgress;
+import dev.tern.store.raft.wire.GroupView;
+import dev.tern.testkit.contract.Batch;
+import dev.tern.testkit.invariant.Violation;
+import dev.tern.testkit.simulation.SeedReport;
+import dev.tern.testkit.world.World;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One seed of a guest store: a group is a standby through episodes that spoil one disk at a time,
+ * and through erasures. It is then promoted, and each of its disks alone must hold every row.
+ */
+public final class GuestSimulation {
+  private static final int MAX_EPISODES = 5;
+  private static final String GROUP = GroupView.nameOf(0);
+  private static final List<Episode> EPISODES =
+      List.of(
+          Episode.STORM,
+          Episode.OLD_DISK,
+          Episode.EMPTY_DISK,
+          Episode.DAMAGED_DISK,
+          Episode.FULL_DISK,
+          Episode.FAILED_SYNCS_AND_A_POWER_CUT,
+          Episode.DISK_FAILS_FOR_GOOD,
+          Episode.ADD_NODE,
+          Episode.DRAIN_NODE,
+          Episode.LOSE_NODE);
+
+  private final StoreCluster cluster;
+  private final World world;
+  private final StoreEpisodes episodes;
+  private final StoreOperator operator;
+  private final GuestFeeder feeder;
+
+  private GuestSimulation(StoreCluster cluster) {
+    this.cluster = cluster;
+    world = cluster.world;
+    episodes = new StoreEpisodes(cluster);
+    operator = episodes.operator;
+    feeder = new GuestFeeder(cluster);
+  }
+
+  /** The store's usual clients have the second group. */
+  public static SeedReport run(long seed, @Nullable Consumer<String> trace) {
+    World world = new World(seed);
+    world.traceTo(trace);
+    StoreSeedPlan drawn = StoreSeedPlan.draw(world.random());
+    StoreSeedPlan shape =
+        new StoreSeedPlan(
+            StoreCluster.REPLICAS,
+            2,
+            false,
+            List.of(Limits.SHARDS - 1),
+            drawn.replaceAfterMs(),
+            1L << world.random().nextInt(13, 17),
+            drawn.scrubIntervalMs(),
+            drawn.mishaps());
+    return StoreSimulation.run(seed, world, shape, it -> new GuestSimulation(it).play());
+  }
+
+  private void play() {
+    cluster.purgesInStorms = world.chance(0.3);
+    episodes.begin();
+    operator.require("the standby was not filled", feeder::fill, feeder::isFilled);
+    feeder.ship();
+    for (int left = world.random().nextInt(MAX_EPISODES) + 1; left > 0; left--) {
+      cluster.runMs(0, 8_000);
+      if (world.chance(0.2)) {
+        erase("secret " + left);
+      } else {
+        episodes.play(cluster.any(EPISODES));
+      }
+    }
+    promote();
+    purge(0);
+    cluster.machines.forEach(machine -> machine.halt(world.chance(0.5)));
+    cluster.machines.forEach(this::requireRows);
+  }
+
+  private void erase(String secret) {
+    feeder.put("secret", secret);
+    cluster.runMs(0, 8_000);
+    purge(feeder.erase("secret"));
+    world.count("guest: a row was erased");
+    for (StoreMachine machine : cluster.machines) {
+      // These tables rewrite their own file only now and then.
+      machine
+          .disk
+          .files()
+          .forEach(
+              (path, bytes) -> {
+                if (path.matches(".*/" + GROUP + "/(log|snapshots|copied)/.*")
+                    && new String(bytes, ISO_8859_1).contains(secret)) {
+                  throw new Violation("Erased", path + " of " + machine + " has an erased row");
+                }
+              });
+    }
+  }
+
+  /** As an erasure does, it asks until all have said twice in a row that nothing is left. */
+  private void purge(long mark) {
+    List<CompletableFuture<PurgeProgress>> answers = new ArrayList<>();
+    int[] cleanRounds = {0};
+    operator.require(
+        "the replicas did not purge their files",
+        () -> {
+          answers.clear();
+          for (StoreMachine machine : cluster.machines) {
+            machine.ask(node -> answers.add(node.purge(GuestFeeder.SHARD, mark, false)));
+          }
+          if (feeder.isPromoted()) {
+            feeder.promote(); // The log goes only as it grows.
+          }
+        },
+        () -> {
+          boolean clean =
+              answers.size() == cluster.machines.size()
+                  && answers.stream().allMatch(it -> it.isDone() && it.join().left().isEmpty());
+          cleanRounds[0] = clean ? cleanRounds[0] + 1 : 0;
+          return cleanRounds[0] == 2;
+        });
+  }
+
+  /** The replica that has been folding may lose its disk just then. */
+  private void promote() {
+    cluster.runMs(0, 4_000);
+    feeder.stopGrowing();
+    operator.require("the standby did not catch up", () -> {}, feeder::hasShippedAll);
+    StoreMachine folding = cluster.machines.stream().filter(this::leads).findAny().orElse(null);
+    if (folding != null && world.chance(0.5)) {
+      world.count("guest: the folding replica lost its disk before the promotion");
+      folding.halt(false);
+      new DiskFaults(cluster).empty(folding);
+      operator.require("the standby was not promoted", feeder::promote, feeder::isPromoted);
+      folding.start();
+    } else {
+      episodes.nemesis.rage();
+      world.after(world.random().nextLong(6_000 * World.MS), episodes.nemesis::calm);
+      operator.require("the standby was not promoted", feeder::promote, feeder::isPromoted);
+    }
+    operator.heal();
+  }
+
+  private boolean leads(StoreMachine machine) {
+    return machine.health().get(GROUP) instanceof ReplicaHealth it
+        && it.phase() == ReplicaHealth.Phase.LEADING;
+  }
+
+  private void requireRows(StoreMachine machine) {
+    if (machine.disk.files().keySet().stream().noneMatch(it -> it.contains("/" + GROUP + "/log/"))) {
+      return;
+    }
+    try (StoppedStore left = DisksLeft.open(cluster, List.of(machine))) {
+      if (!textOf(left.entries(GuestFeeder.SHARD)).equals(textOf(feeder.rows()))) {
+        throw new Violation("StandbyHasEveryRow", machine + " has other rows than were shipped");
+      }
+      world.count("guest: a disk held every row");
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static List<String> textOf(List<Store.Entry> rows) {
+    return rows.stream().map(it -> Batch.text(it.key()) + "=" + Batch.text(it.value())).toList();
+  }
+}
