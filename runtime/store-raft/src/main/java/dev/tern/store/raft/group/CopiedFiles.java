@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 final class CopiedFiles {
   private static final String FOLDER = "copied";
 
+  /** To sync a whole file at once would hold up the syncs of the logs. */
+  private static final int SYNC_BYTES = 1 << 20;
+
   private final Path replica;
   private final Path folder;
 
@@ -105,7 +108,6 @@ final class CopiedFiles {
         : new SnapshotPiece.Wanted(missing.first(), checksumOf(missing.first()), partBytes);
   }
 
-  /** Each chunk is synced, since to sync a whole file at once would hold up the logs' syncs. */
   void add(SnapshotPiece.Chunk chunk) throws IOException {
     String name = missing.first();
     try (FileChannel file = FileChannel.open(folder.resolve(name), CREATE, WRITE)) {
@@ -113,7 +115,9 @@ final class CopiedFiles {
       while (bytes.hasRemaining()) {
         file.write(bytes, partBytes + bytes.position());
       }
-      file.force(false);
+      if (chunk.last() || partBytes % SYNC_BYTES + bytes.limit() >= SYNC_BYTES) {
+        file.force(false);
+      }
     }
     partChecksum.update(chunk.bytes());
     partBytes += chunk.bytes().length;
