@@ -21,10 +21,10 @@ final class BacklogSchedule {
   /** A copy may have to take all of the data. */
   private static final int WINDOW_OVER_DATA = 4;
 
-  private static final int MOST_INTERVALS = 10;
+  private static final int MOST_INTERVALS = 8;
 
   /** A promotion waits while as much as twice this is applied. */
-  private static final long MOST_WINDOW_BYTES = 1280 << 20;
+  private static final long MOST_WINDOW_BYTES = 2L << 30;
 
   private static final int FREE_DISK_PARTS = 8;
   private static final int LEADERS_BATCHES_AN_INTERVAL = 8;

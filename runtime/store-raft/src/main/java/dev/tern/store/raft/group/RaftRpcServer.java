@@ -35,7 +35,7 @@ final class RaftRpcServer {
    * One chunk is fetched in each round trip, so only distant members gain by large ones. Those are
    * too large for the young generation and for the pools of buffers.
    */
-  private static final int NEAR_CHUNK_BYTES = 768 << 10;
+  static final int NEAR_CHUNK_BYTES = 768 << 10;
 
   /** Holds an install to 500 MB a second, which leaves a disk room for its logs. */
   private static final int SNAPSHOT_NANOS_A_BYTE = 2;

@@ -17,9 +17,6 @@ final class SnapshotLender {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotLender.class);
   private static final int MOST_READS = 8;
 
-  /** An array of half a megabyte would take a region of a small heap to itself. */
-  private static final int CHUNK_BYTES = 448 << 10;
-
   private final ReplicaContext context;
   private final ReplicaStorage disk;
   private int reads;
@@ -72,7 +69,7 @@ final class SnapshotLender {
 
   private SnapshotPiece chunkOf(Path file, long offset) throws IOException {
     long mostBytes =
-        Math.min(CHUNK_BYTES, context.settings().snapshotLogBytes() / 16);
+        Math.min(RaftRpcServer.NEAR_CHUNK_BYTES, context.settings().snapshotLogBytes() / 16);
     try (FileChannel channel = FileChannel.open(file)) {
       long leftBytes = channel.size() - offset;
       ByteBuffer chunk = ByteBuffer.allocate((int) Math.clamp(leftBytes, 0, mostBytes));
