@@ -52,6 +52,8 @@ It finds the standby ahead of its own log, just as a store that has gone back do
 
 ## What it costs
 
+These are from before [only one replica folded](late-folding.md).
+
 `peak.toml` at 0.1 on 32 quiet cores, with a tenth of its actors, no faults, 55 s of warm-up, 30 s measured and `--untrained`. The runs took turns, without and with `--set standby.at_founding=true`.
 
 | standbys | µs of CPU a call | on time, in each 5 s | windows missed |
