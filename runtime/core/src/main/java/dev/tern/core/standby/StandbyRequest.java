@@ -61,7 +61,8 @@ public sealed interface StandbyRequest {
       return read(in);
     }
     in.skip(1);
-    return new Ship(LogVector.read(in), new LogSpan(in.readVarLong(), LogPoint.read(in), List.of()));
+    return new Ship(
+        LogVector.read(in), new LogSpan(in.readVarLong(), LogPoint.read(in), List.of()));
   }
 
   default Output write(Output out) {

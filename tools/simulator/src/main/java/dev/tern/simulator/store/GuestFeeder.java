@@ -102,8 +102,7 @@ final class GuestFeeder {
         world.chance(0.05)
             ? new StandbyRequest.Ask()
             : new StandbyRequest.Ship(
-                stored,
-                new LogSpan(after, new LogPoint(through, 1), log.subList(after, through))));
+                stored, new LogSpan(after, new LogPoint(through, 1), log.subList(after, through))));
     if (!header.sealed()) {
       world.after(world.random().nextLong(LONGEST_GAP_MS * World.MS), this::ship);
     }
@@ -122,7 +121,8 @@ final class GuestFeeder {
         writes,
         Commit.Operation.PUT,
         StoreKeys.erasureMark(),
-        new Output().writeLong(mark).toBytes(), Long.BYTES);
+        new Output().writeLong(mark).toBytes(),
+        Long.BYTES);
     Output commit = new Output();
     Commit.addBatch(commit, SHARD, 1, ++sequence, writes);
     add(RegionRequests.commit(new Commit(commit.toBytes()), START));

@@ -162,7 +162,8 @@ public final class GuestSimulation {
   }
 
   private void requireRows(StoreMachine machine) {
-    if (machine.disk.files().keySet().stream().noneMatch(it -> it.contains("/" + GROUP + "/log/"))) {
+    if (machine.disk.files().keySet().stream()
+        .noneMatch(it -> it.contains("/" + GROUP + "/log/"))) {
       return;
     }
     try (StoppedStore left = DisksLeft.open(cluster, List.of(machine))) {

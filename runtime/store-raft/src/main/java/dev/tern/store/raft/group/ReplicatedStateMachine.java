@@ -10,10 +10,10 @@ import org.jspecify.annotations.Nullable;
  * The state that a group replicates. It need not fsync as it applies: after a crash, the log is
  * replayed from whatever {@link #appliedIndex} survived.
  *
- * <p>All methods but {@link #coldStart}, {@link #preview}, {@link #save}, {@link #files}, {@link #sizeBytes}, {@link
- * #verify} and {@link #hurry} are called one at a time, off the loop. A method that throws {@link
- * CorruptData} has the machine rebuilt from a sound copy. After any other exception, such as a full
- * disk, the machine is closed and opened again.
+ * <p>All methods but {@link #coldStart}, {@link #preview}, {@link #save}, {@link #files}, {@link
+ * #sizeBytes}, {@link #verify} and {@link #hurry} are called one at a time, off the loop. A method
+ * that throws {@link CorruptData} has the machine rebuilt from a sound copy. After any other
+ * exception, such as a full disk, the machine is closed and opened again.
  */
 public interface ReplicatedStateMachine extends AutoCloseable {
   /** Opens the machine kept in a folder, or an empty one if the folder is empty. */
