@@ -465,9 +465,7 @@ public record SchemaHistory(
         (flags & HAS_REGIONS) != 0 ? in.readList(Input::readVarInt) : List.of(),
         readAddedFields(flags, latest, in),
         (flags & HAS_REMOVED_TASKS) != 0 ? in.readList(Input::readString) : List.of(),
-        (flags & HAS_UNCOUNTED_DROPS) != 0
-            ? UncountedDrops.read(in)
-            : UncountedDrops.NONE.andAllOf(latest));
+        (flags & HAS_UNCOUNTED_DROPS) != 0 ? UncountedDrops.read(in) : UncountedDrops.ALL);
   }
 
   private static AddedFields readAddedFields(int flags, Schema latest, Input in) {

@@ -27,6 +27,9 @@ import java.util.stream.Stream;
 public final class UncountedDrops {
   static final UncountedDrops NONE = new UncountedDrops(Set.of());
 
+  /** Of a release that counted none. They are spelled out when the next build is recorded. */
+  static final UncountedDrops ALL = new UncountedDrops(Set.of("*"));
+
   /** Each as {@code Type/Owner.field}. */
   private final Set<String> names;
 
@@ -47,6 +50,9 @@ public final class UncountedDrops {
 
   /** These, as a build that follows a recorded schema names them. */
   UncountedDrops following(Schema recorded, Schema build) {
+    if (equals(ALL)) {
+      return NONE.with(recorded, recorded, (_, _, _) -> true).following(recorded, build);
+    }
     return with(
         recorded,
         build,
@@ -56,11 +62,6 @@ public final class UncountedDrops {
                 || old.dropped().contains(Migrations.noteOn(field))
                 || old.fields().get().stream()
                     .anyMatch(it -> it.isMigrated() && it.name().equals(field)));
-  }
-
-  /** These, and all that a schema has dropped. */
-  UncountedDrops andAllOf(Schema schema) {
-    return with(schema, schema, (_, _, _) -> true);
   }
 
   /** These, and those of a backup. */
@@ -99,7 +100,7 @@ public final class UncountedDrops {
   }
 
   private boolean includes(String type, Shape.Struct owner, String field) {
-    return names.contains(nameOf(type, owner, field));
+    return equals(ALL) || names.contains(nameOf(type, owner, field));
   }
 
   private static String nameOf(String type, Shape.Struct owner, String field) {

@@ -198,6 +198,12 @@ final class CountedDropTest {
     assertThat(
             load(stored, renamed, after(renamed).afterRestoring(uncounted(after(stored, plain)))))
         .isNull();
+    assertThat(load(stored, renamed, uncounted(after(stored, plain)).with(schema(renamed))))
+        .isNull();
+    String both = "int z = 1; " + stored;
+    String later = "@Dropped(\"z\") :: " + plain;
+    assertThat(load(both, later, uncounted(after(both, "int z; " + plain)).with(schema(later))))
+        .isNotNull();
     SchemaHistory restored = after(plain).afterRestoring(after(stored));
     assertThat(load(stored, plain, restored)).isNotNull();
     assertThat(load(stored, plain, restored.givingUpDropsSince(after(stored)))).isNull();
