@@ -46,7 +46,7 @@ The machine must lose its power: a killed process leaves its [record](last-run.m
 | part | what it covers | cost |
 | --- | --- | --- |
 | Each replica notes in `/dev/shm`, at every tick, a committed entry that its disk holds. The note outlasts a clean stop and the replica's retirement. | Any old disk on a machine that has not rebooted, even behind a cut. | Two stores a tick. |
-| A member of group 0 that is no founder tells the founders that have left, five times a second. A group whose members have all restarted listens for 0.8 s first. | Rebooted founders that can reach such a member. | Up to 0.8 s at a cold start. Dials to dead addresses, once a founder has been replaced. |
+| A member of group 0 that is no founder tells the founders and [other members](bugs/KN10-unreleased-group-moves-forked-a-shard.md) that have left, five times a second. A group whose members have all restarted listens for 0.8 s first. | Rebooted founders that can reach such a member. | Up to 0.8 s at a cold start. Dials to dead addresses, once a founder has been replaced. |
 | Evidence of a rollback names its cold start. A host stops only if its store has that one, and a host that stops gives up its shards. | The sound nodes, if a second store forms all the same. | None. |
 
 The [record of the last run](last-run.md) could not serve as the note. It starts from the verdict's mark, which a sound disk may not have reached, and it holds entries that a new leader may overwrite.
@@ -58,7 +58,18 @@ In the simulator that memory at first hid every other sign of an old disk from t
 
 `tern init` of a region waits until the cluster's only region names one of its nodes in `store.directory`. A directory that has never been seen to spread waits for those nodes after a restart.
 The shards of such a region then wait for the directory, since their store names no witness, and would confirm updates of actors that have moved away.
-The file `directory.spread` ends that for good, or a cluster whose second region has left would wait for it after every power cut. So a region that is left alone, and joined again later, has no such guard.
+
+## A region that was left alone
+
+A cluster whose second region has left must not wait for it after every power cut. So the empty file `directory.spread` ended the wait for good, and a region that was left alone and joined again had no guard.
+
+| option | why not, or why |
+| --- | --- |
+| Remove the file once the configuration no longer lists the region that left | Disks that were copied before that still have it, and an operator may never tidy the list. |
+| Keep in the file the nodes that were listed, and forget those that are taken off | Built first. The next region may come at the same address, and earlier copies of the disk excuse it. |
+| **Keep them for good, and have the next region listed at another address** | Chosen. Every earlier copy of the disk then asks that node. A region that was lost already needs other addresses. |
+
+The hosts had the same gap, which nobody had named. They counted a region that had left as company, and so confirmed from the old store without asking the directory.
 
 ## What is left
 

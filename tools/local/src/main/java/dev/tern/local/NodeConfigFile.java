@@ -94,13 +94,13 @@ final class NodeConfigFile {
 
   /**
    * A region that joined later is also told of today's nodes, since those it first knew may go. One
-   * that founded the cluster alone is told of those that join, as it must be.
+   * that founded the cluster is told of those that join, as it must be if it is alone.
    */
   private static Stream<Seat> directory(ClusterState ledger, Seat seat, Founding founding) {
-    boolean alone = founding.directory().stream().allMatch(it -> it.region.equals(seat.region));
     Stream<Seat> others =
         ledger.seats.stream()
-            .filter(other -> (founding.joined() || alone) && !other.region.equals(seat.region));
+            .filter(other -> !other.region.equals(seat.region))
+            .filter(other -> founding.joined() || ledger.founding(other.region).joined());
     return Stream.concat(founding.directory().stream(), others);
   }
 

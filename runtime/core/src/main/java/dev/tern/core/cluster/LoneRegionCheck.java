@@ -47,6 +47,6 @@ final class LoneRegionCheck {
   }
 
   private boolean isAlone() {
-    return view.topology().regions().stream().filter(it -> !it.former()).count() < 2;
+    return view.topology().regions().stream().filter(it -> !it.standing().gone()).count() < 2;
   }
 }

@@ -34,7 +34,6 @@ public final class SimDirectory {
   private final List<Since<Topology>> topologies = new ArrayList<>();
   private final List<Since<DirectoryCheck>> checks = new ArrayList<>();
   private final DirectoryState state = new DirectoryState(new LatestRows());
-  private long coldStarts;
 
   /** For each replica, when it was last seen to be in touch with a majority. */
   private final Map<SimStore, Long> syncedNanos = new LinkedHashMap<>();
@@ -69,7 +68,7 @@ public final class SimDirectory {
 
   /** Most members restart, with all that they had. */
   public void coldStart() {
-    state.coldStart(++coldStarts);
+    state.coldStart(world.nextId());
   }
 
   /** Most members restart on bad disks, and the log loses all that came after a time. */

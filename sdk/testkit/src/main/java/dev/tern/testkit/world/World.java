@@ -47,6 +47,7 @@ public final class World {
 
   private final PriorityQueue<Event> events = new PriorityQueue<>();
   private final SplittableRandom random;
+  private final SplittableRandom ids;
   private final Map<String, Long> counters = new TreeMap<>();
   private @Nullable Consumer<String> trace;
   private long nanos;
@@ -57,6 +58,7 @@ public final class World {
 
   public World(long seed) {
     random = new SplittableRandom(seed);
+    ids = new SplittableRandom(seed).split();
   }
 
   public long nanos() {
@@ -69,6 +71,11 @@ public final class World {
 
   public SplittableRandom random() {
     return random;
+  }
+
+  /** A random id, which leaves the other draws as they were. */
+  long nextId() {
+    return ids.nextLong();
   }
 
   /** True with the given probability. */

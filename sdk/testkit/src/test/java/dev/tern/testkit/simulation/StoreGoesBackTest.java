@@ -22,7 +22,7 @@ import java.util.Objects;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The west's store is put back to a copy that holds only the first update of a purse. */
 final class StoreGoesBackTest {
@@ -158,11 +158,18 @@ final class StoreGoesBackTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {true, false})
+  @CsvSource({"true, false", "false, false", "true, true", "false, true"})
   void aFounderThatListsAnotherRegionConfirmsOnlyIfItsStoreIsNotFromBeforeThatJoined(
-      boolean joins) {
-    PurseRegions it = new PurseRegions(1, 1, false);
+      boolean joins, boolean wasLeftAlone) {
+    PurseRegions it = new PurseRegions(wasLeftAlone ? 2 : 1, 1, false);
     SimRegion founder = it.region(0);
+    if (wasLeftAlone) {
+      SimNode leaver = it.region(1).nodes().getFirst();
+      leaver.requestLeave("r0");
+      assertThat(it.world.runUntil(() -> it.cluster.directory().topology().gone(2), 60_000))
+          .isTrue();
+      it.world.runForMs(5000);
+    }
     SimNode node = founder.nodes().getFirst();
     SimStore.Copy alone = founder.store().copy();
     long aloneNanos = it.world.nanos();

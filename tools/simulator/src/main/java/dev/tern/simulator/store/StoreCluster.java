@@ -147,7 +147,7 @@ final class StoreCluster {
             machine.groups,
             own ? directoryWith(listedAbroad) : firstDirectory,
             1 << 30)
-        .withSeeds(own && machine.knowsSeeds && !foundersSuffice ? seeds : List.of())
+        .withSeeds(own && machine.knowsSeeds && !foundersSuffice ? seeds : machine.oldSeeds)
         .withReplaceAfterMs(shape.replaceAfterMs())
         .withSnapshotLogBytes(shape.snapshotLogBytes())
         .withScrub(new ScrubSettings(shape.scrubIntervalMs(), 8 << 20));

@@ -93,6 +93,9 @@ final class StoreMachine {
   /** Whether its configuration names the nodes that came after the founders. */
   boolean knowsSeeds = true;
 
+  /** Its {@code store.seeds}, if it does not. */
+  List<Address> oldSeeds = List.of();
+
   /** Its {@code store.directory}, if it joins a directory that was founded without it. */
   List<Address> directorySeeds = List.of();
 

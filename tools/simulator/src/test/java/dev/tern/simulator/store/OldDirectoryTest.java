@@ -158,23 +158,77 @@ final class OldDirectoryTest {
         });
   }
 
+  @Test
+  void norIfItsDisksAreFromWhenAnEarlierRegionHadLeftItAlone() {
+    ScriptedStore.playOnOneNode(
+        (cluster, episodes) -> {
+          leaveAlone(cluster, episodes);
+          cluster.foreign.clear();
+          StoreMachine own = cluster.machines.getFirst();
+          List<Location> told = new ArrayList<>();
+          goBack(
+              cluster,
+              episodes,
+              () -> keepListing(cluster),
+              () -> told.addAll(claims(cluster, own, 1)));
+          assertThat(told).isEmpty();
+        });
+  }
+
+  @Test
+  void aRegionThatHasLeftHoldsUpNoRestartThoughItIsStillListed() {
+    ScriptedStore.playOnOneNode(
+        (cluster, episodes) -> {
+          leaveAlone(cluster, episodes);
+          keepListing(cluster);
+          cluster.machines.forEach(it -> it.crash(true, 100));
+          assertThat(claims(cluster, cluster.machines.getFirst(), 1))
+              .containsOnly(new Location(1, 1));
+        });
+  }
+
+  @Test
+  void soTheNextRegionMustBeListedAtAnotherAddress() {
+    ScriptedStore.playOnOneNode(
+        (cluster, episodes) -> {
+          leaveAlone(cluster, episodes);
+          assertNotFounded(cluster, "af");
+        });
+  }
+
+  /** Two regions join, leave, and are stopped. */
+  private static void leaveAlone(StoreCluster cluster, StoreEpisodes episodes) {
+    cluster.quiet = true;
+    StoreMachine africa = join(cluster, episodes, "af");
+    join(cluster, episodes, "au");
+    cluster.world.runForMs(20_000);
+    assertThat(africa.health()).containsKey("directory");
+    for (String region : List.of("af", "au")) {
+      episodes.operator.setStanding(region, Topology.Standing.LEFT);
+    }
+    cluster.world.runForMs(20_000);
+    assertThat(cluster.machines.getFirst().health().get("directory").members()).hasSize(1);
+    cluster.foreign.forEach(it -> it.halt(false));
+  }
+
   private static void keepListing(StoreCluster cluster) {
     cluster.listedAbroad.add(cluster.foreign.getFirst().self.address());
   }
 
   @Test
   void noSecondRegionIsFoundedUntilTheFirstListsIt() {
-    ScriptedStore.playOnOneNode(
-        (cluster, _) -> {
-          StoreMachine asia = startAbroad(cluster, "as");
-          List<FoundingProgress> told = new ArrayList<>();
-          for (int i = 0; i < 10; i++) {
-            asia.ask(node -> node.identity().found().thenAccept(told::add));
-            cluster.world.runForMs(1000);
-          }
-          assertThat(told.getLast().toString()).contains("to name a store node of as");
-          assertThat(asia.store()).isNull();
-        });
+    ScriptedStore.playOnOneNode((cluster, _) -> assertNotFounded(cluster, "as"));
+  }
+
+  private static void assertNotFounded(StoreCluster cluster, String region) {
+    StoreMachine machine = startAbroad(cluster, region);
+    List<FoundingProgress> told = new ArrayList<>();
+    for (int i = 0; i < 10; i++) {
+      machine.ask(node -> node.identity().found().thenAccept(told::add));
+      cluster.world.runForMs(1000);
+    }
+    assertThat(told.getLast().toString()).contains("to name a store node of " + region);
+    assertThat(machine.store()).isNull();
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.tern.simulator.store;
 import static dev.tern.simulator.store.ScriptedStore.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.core.port.Address;
 import dev.tern.simulator.disk.SimDisk;
 import dev.tern.store.raft.StoreNode;
 import java.util.List;
@@ -25,6 +26,23 @@ final class RetiredFoundersTest {
           assertThat(cluster.machines.stream().filter(ScriptedStore::leads))
               .as(cluster.status())
               .hasSizeLessThan(2);
+        });
+  }
+
+  @Test
+  void soDoLaterMembersThatHaveBeenReplacedInTheirTurn() {
+    ScriptedStore.play(
+        (cluster, episodes) -> {
+          retireAndPutBack(cluster, episodes, 3).forEach(cluster::retire);
+          episodes.operator.heal();
+          List<StoreMachine> second = retireAndPutBack(cluster, episodes, 3);
+          second.forEach(it -> it.memory = new StoreMachine.Pages());
+          List<Address> own = second.stream().map(it -> it.self.address()).toList();
+          second.forEach(it -> it.oldSeeds = own);
+          second.forEach(StoreMachine::start);
+          cluster.world.runForMs(20_000);
+
+          assertThat(second).as(cluster.status()).noneMatch(ScriptedStore::leads);
         });
   }
 

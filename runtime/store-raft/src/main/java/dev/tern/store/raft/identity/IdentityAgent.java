@@ -15,7 +15,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -48,7 +48,7 @@ public final class IdentityAgent {
   private final IdentityFile file;
   private final List<String> keptAtStart;
   private final IdentityPoll poll;
-  private final FounderBeacon beacon;
+  private final SuccessorBeacon beacon;
   private final long startedAtMs;
   private final CompletableFuture<DiskIdentity> known = new CompletableFuture<>();
   private final CompletableFuture<String> mismatch = new CompletableFuture<>();
@@ -106,7 +106,7 @@ public final class IdentityAgent {
       waitingFor = "this node's disk is empty, and it is asking for the region's store";
     }
     poll = new IdentityPoll(loop, network, settings);
-    beacon = new FounderBeacon(loop, network, settings, this::firstGroup);
+    beacon = new SuccessorBeacon(loop, network, settings, this::store, () -> replicas.get());
     startedAtMs = loop.millis();
     strangerHeardAtMs = startedAtMs - EAGER_FOR_MS;
     network.listen(Protocol.IDENTITY, this::receive);
@@ -195,16 +195,27 @@ public final class IdentityAgent {
         });
   }
 
+  /** On the loop: the nodes of other regions that {@code store.directory} names. */
+  public List<Address> listedAbroad() {
+    return directory.stream().filter(it -> !it.region().equals(fixed.region())).toList();
+  }
+
   /**
    * On the loop: the nodes of other regions onto which the directory may have spread since the end
-   * of a log. They are those of {@code store.directory} that have not just said that they have no
-   * replica of it, and whomever one of them knows as its members.
+   * of a log. They are those that it {@linkplain NodeIdentity#asksAbroad asks} and that have not
+   * just said that they have no replica of it, and whomever one of them knows as its members.
    */
   public List<Address> mayHoldAbroad(LogPosition log) {
-    List<Address> abroad =
-        directory.stream().filter(it -> !it.region().equals(fixed.region())).toList();
-    asksAbroad = !abroad.isEmpty();
-    return asksAbroad ? poll.possibleHoldersAbroad(abroad.stream(), log) : List.of();
+    List<Address> suspects = own().asksAbroad();
+    asksAbroad = !suspects.isEmpty();
+    return asksAbroad ? poll.possibleHoldersAbroad(suspects.stream(), log) : List.of();
+  }
+
+  /** On the loop, once the store is known: see {@link ReplicaSummary#retired}. */
+  public List<Address> retiredByNeighbours() {
+    return poll.everToldBy(Objects.requireNonNull(store()))
+        .flatMap(it -> it.retired().stream())
+        .toList();
   }
 
   /** On the loop: the seeds that were named last. */
@@ -272,11 +283,6 @@ public final class IdentityAgent {
   public void stop() {
     round.cancel();
     beacon.stop();
-  }
-
-  private Optional<IdentityMessage.Replaced> firstGroup() {
-    return Optional.ofNullable(store())
-        .map(it -> new IdentityMessage.Replaced(it.id(), replicas.get().members()));
   }
 
   private void round() {

@@ -55,7 +55,7 @@ sealed interface IdentityMessage extends Message {
     }
   }
 
-  /** Tells a founder which nodes have group 0 of a store now. It wants no answer. */
+  /** Tells a retired member which nodes have group 0 of a store now. It wants no answer. */
   record Replaced(long store, List<Address> members) implements IdentityMessage {
     @Override
     public void write(Output out) {

@@ -81,6 +81,14 @@ final class IdentityPoll {
     return recent;
   }
 
+  /** What the nodes of a store have said of their replicas, however long ago. */
+  Stream<ReplicaSummary> everToldBy(StoreIdentity store) {
+    return heard.values().stream()
+        .map(Heard::node)
+        .filter(it -> store.equals(it.store()))
+        .map(NodeIdentity::replicas);
+  }
+
   Map<Address, NodeIdentity> neighbours() {
     Map<Address, NodeIdentity> near = answers();
     near.keySet().removeIf(node -> !isNeighbour(node));

@@ -5,7 +5,6 @@ import dev.tern.api.spi.Output;
 import dev.tern.core.port.Address;
 import dev.tern.store.raft.wire.GroupView;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,17 +25,20 @@ record NodeIdentity(
   }
 
   /**
-   * Whether its region founded the directory alone and still has all of it, and would not ask this
-   * other one after a restart.
+   * Whether its region has all of the directory, and would not ask this other one after a restart.
    */
   boolean overlooks(String region) {
     List<Address> members = replicas.membersOf(GroupView.DIRECTORY);
-    return store() instanceof StoreIdentity store
-        && !members.isEmpty()
-        && Stream.concat(
-                members.stream(), store.cluster().founders().stream().map(FoundingDisk::node))
-            .allMatch(it -> it.region().equals(fixed.region()))
-        && directory.stream().noneMatch(it -> it.region().equals(region));
+    return !members.isEmpty()
+        && members.stream().allMatch(it -> it.region().equals(fixed.region()))
+        && asksAbroad().stream().noneMatch(it -> it.region().equals(region));
+  }
+
+  /** Whom it asks after a restart, if its disk says that its region has all of the directory. */
+  List<Address> asksAbroad() {
+    return directory.stream()
+        .filter(it -> !it.region().equals(fixed.region()) && !replicas.excused().contains(it))
+        .toList();
   }
 
   static NodeIdentity read(Input in) {

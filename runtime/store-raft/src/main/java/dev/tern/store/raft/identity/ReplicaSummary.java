@@ -17,15 +17,19 @@ import java.util.List;
  * @param groups the groups of which it has a replica
  * @param members of group 0, as far as it knows
  * @param layout where it believes each group to be, or empty if its new disk has not been told
+ * @param retired the nodes that it knows to have left one of the region's groups
+ * @param excused the nodes of other regions that it takes to have left, if its region is alone
  */
 public record ReplicaSummary(
     boolean serving,
     boolean asking,
     List<Integer> groups,
     List<Address> members,
-    List<GroupView> layout) {
+    List<GroupView> layout,
+    List<Address> retired,
+    List<Address> excused) {
   public static final ReplicaSummary NONE =
-      new ReplicaSummary(false, false, List.of(), List.of(), List.of());
+      new ReplicaSummary(false, false, List.of(), List.of(), List.of(), List.of(), List.of());
 
   /** The members that it knows the group to have, or none. */
   List<Address> membersOf(int group) {
@@ -47,12 +51,15 @@ public record ReplicaSummary(
         in.readBoolean(),
         in.readList(Input::readVarInt),
         in.readList(Address::read),
-        in.readList(GroupView::read));
+        in.readList(GroupView::read),
+        in.readList(Address::read),
+        in.readList(Address::read));
   }
 
   void write(Output out) {
     out.writeBoolean(serving).writeBoolean(asking);
     out.writeList(groups, (group, to) -> to.writeVarLong(group));
     out.writeList(members, Address::write).writeList(layout, GroupView::write);
+    out.writeList(retired, Address::write).writeList(excused, Address::write);
   }
 }

@@ -1,5 +1,6 @@
 package dev.tern.store.raft.node;
 
+import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.Executor;
@@ -7,9 +8,16 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The threads that may wait for the disk, so that the loop never does. They end when idle. */
 public final class DiskWorkers implements AutoCloseable {
+  interface FileChange {
+    void run() throws IOException;
+  }
+
+  private static final Logger LOG = LoggerFactory.getLogger(DiskWorkers.class);
   private static final int READERS = 3;
   private static final int MAX_QUEUED = 4096;
   private static final long IDLE_SECONDS = 30;
@@ -37,6 +45,19 @@ public final class DiskWorkers implements AutoCloseable {
   /** As {@link #read}, for changes to files. They run in order. */
   public boolean chore(Runnable task) {
     return offer(chores, task);
+  }
+
+  /** A chore whose failure is only logged. */
+  void attempt(String what, FileChange change) {
+    chore(() -> attemptNow(what, change));
+  }
+
+  static void attemptNow(String what, FileChange change) {
+    try {
+      change.run();
+    } catch (IOException e) {
+      LOG.warn("Could not {}; check the disk", what, e);
+    }
   }
 
   @Override

@@ -60,6 +60,7 @@ public final class LocalReplicas implements ReplicaOwner {
   private final Address self;
   private final DiskWorkers workers;
   private final StoreFolder folder;
+  private final DepartedNodes departed;
   private final ForkedDirectoryClaims keptClaims;
   private final StorePlatform.TableStorage memory;
   private final Replicas replicas;
@@ -81,9 +82,6 @@ public final class LocalReplicas implements ReplicaOwner {
   private final Set<Integer> onDisk = new HashSet<>();
 
   private boolean stopped;
-
-  /** See {@link StoreFolder#sawSpread}. */
-  private boolean sawSpread;
 
   /** Whether {@link #known} is more than the founding that a new disk has been told of. */
   private boolean informed;
@@ -139,13 +137,14 @@ public final class LocalReplicas implements ReplicaOwner {
         .forEach(members -> founders.put(founders.size(), members));
     founders.put(DIRECTORY, store.cluster().founders().stream().map(FoundingDisk::node).toList());
     founders.forEach((group, members) -> known.put(group, GroupView.leaderless(group, members)));
-    sawSpread = folder.sawSpread() || !directoryIsAtHome();
+    departed =
+        new DepartedNodes(
+            folder, workers, self.region(), identity.listedAbroad(), !directoryIsAtHome());
     informed = disk.foundsStore(self);
     for (PlacementPlan plan : folder.readLayout()) {
       known.replace(plan.group(), plan.view());
       informed = true;
     }
-    noteSpread();
     for (int group : founders.keySet()) {
       if (folder.isForeign(group, identityOf(group))) {
         throw new IdentityMismatch(
@@ -249,7 +248,9 @@ public final class LocalReplicas implements ReplicaOwner {
             .anyMatch(it -> !it.replica().caughtUp() && it.replica().leader() == null),
         groups,
         members.isEmpty() ? hint(0).members() : members,
-        informed ? List.copyOf(known.values()) : List.of());
+        informed ? List.copyOf(known.values()) : List.of(),
+        departed.retired(),
+        departed.excused());
   }
 
   /** An emptied founder knows only of the founding, so it is alone only once it has caught up. */
@@ -273,7 +274,7 @@ public final class LocalReplicas implements ReplicaOwner {
 
   /** A disk from before a second region joined knows of none, but the configuration does. */
   private List<Address> withThoseAbroad(int group, List<Address> near, LogPosition log) {
-    return group != DIRECTORY || sawSpread
+    return group != DIRECTORY || !directoryIsAtHome()
         ? near
         : Stream.concat(near.stream(), identity.mayHoldAbroad(log).stream()).distinct().toList();
   }
@@ -293,7 +294,7 @@ public final class LocalReplicas implements ReplicaOwner {
   }
 
   private boolean directoryIsAtHome() {
-    return hint(DIRECTORY).members().stream().allMatch(it -> it.region().equals(self.region()));
+    return hint(DIRECTORY).isAllIn(self.region());
   }
 
   @Override
@@ -394,6 +395,9 @@ public final class LocalReplicas implements ReplicaOwner {
       }
       moved |= !informed || !sameNodes(hint(plan.group()).members(), plan.view().members());
       informed = true;
+      if (plan.group() != DIRECTORY) {
+        departed.moved(hint(plan.group()), plan.view());
+      }
       known.put(plan.group(), plan.view());
       follow(plan);
     }
@@ -402,24 +406,17 @@ public final class LocalReplicas implements ReplicaOwner {
             || (!plans.isEmpty()
                 && plans.stream()
                     .allMatch(it -> it.group() == DIRECTORY || it.fresh() || !it.includes(self)));
+    departed.heardOf(identity.retiredByNeighbours());
+    departed.review(hint(DIRECTORY), identity.listedAbroad());
     if (moved) {
-      noteSpread();
       List<PlacementPlan> hints = known.values().stream().map(PlacementPlan::hint).toList();
-      workers.chore(() -> attempt("note where the groups are", () -> folder.writeLayout(hints)));
-    }
-  }
-
-  private void noteSpread() {
-    if (!sawSpread && !directoryIsAtHome()) {
-      sawSpread = true;
-      workers.chore(() -> attempt("note that the directory has spread", folder::markSpread));
+      workers.attempt("note where the groups are", () -> folder.writeLayout(hints));
     }
   }
 
   /** Every region has groups of the same numbers, and shares only the directory. */
   private boolean isForeign(PlacementPlan plan) {
-    return plan.group() != DIRECTORY
-        && plan.view().members().stream().anyMatch(it -> !it.region().equals(self.region()));
+    return plan.group() != DIRECTORY && !plan.view().isAllIn(self.region());
   }
 
   /** An emptied node is ready before it opens that replica, and no other may be emptied by then. */
@@ -501,8 +498,9 @@ public final class LocalReplicas implements ReplicaOwner {
         .onChange(
             () -> {
               if (opened.replica().caughtUp() && opened.equals(held.get(group))) {
-                Chore mark = () -> folder.markFounded(group, identityOf(group));
-                workers.chore(() -> attempt("mark " + base.name() + " as founded", mark));
+                workers.attempt(
+                    "mark " + base.name() + " as founded",
+                    () -> folder.markFounded(group, identityOf(group)));
               }
             });
   }
@@ -518,7 +516,7 @@ public final class LocalReplicas implements ReplicaOwner {
     Runnable finish =
         () -> {
           if (retire) {
-            attempt(
+            DiskWorkers.attemptNow(
                 "delete the replica of " + GroupView.nameOf(number),
                 () -> folder.retire(number, term, sawItsRemoval));
             needed.remove(number);
@@ -531,17 +529,5 @@ public final class LocalReplicas implements ReplicaOwner {
 
   private static boolean sameNodes(List<Address> some, List<Address> others) {
     return Set.copyOf(some).equals(Set.copyOf(others));
-  }
-
-  private interface Chore {
-    void run() throws IOException;
-  }
-
-  private static void attempt(String what, Chore chore) {
-    try {
-      chore.run();
-    } catch (IOException e) {
-      LOG.warn("Could not {}; check the disk", what, e);
-    }
   }
 }

@@ -5,6 +5,7 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
+import dev.tern.core.port.Address;
 import dev.tern.store.raft.group.SetAsideFiles;
 import dev.tern.store.raft.group.log.DurableFolders;
 import dev.tern.store.raft.identity.StoreIdFile;
@@ -16,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.zip.CRC32C;
@@ -25,7 +27,6 @@ import org.slf4j.LoggerFactory;
 /** A node's store on disk: a folder for each replica, and the last known place of every group. */
 final class StoreFolder {
   private static final Logger LOG = LoggerFactory.getLogger(StoreFolder.class);
-  private static final String SPREAD = "directory.spread";
 
   private final Path root;
   private final Path layout;
@@ -54,13 +55,17 @@ final class StoreFolder {
     touch(of(group).resolve(StoreIdFile.nameFor(identity)));
   }
 
-  /** Whether the directory has been seen with members in several regions. */
-  boolean sawSpread() {
-    return Files.exists(root.resolve(SPREAD));
+  boolean has(String name) {
+    return Files.exists(root.resolve(name));
   }
 
-  void markSpread() throws IOException {
-    touch(root.resolve(SPREAD));
+  Optional<List<Address>> readNodes(String name) {
+    return read(
+        root.resolve(name), in -> Optional.of(in.readList(Address::read)), Optional.empty());
+  }
+
+  void writeNodes(String name, List<Address> nodes) throws IOException {
+    write(root.resolve(name), out -> out.writeList(nodes, Address::write));
   }
 
   /** Whether the replica's folder was brought here from another store or cluster. */
@@ -103,6 +108,9 @@ final class StoreFolder {
     }
     try {
       Input file = new Input(Files.readAllBytes(path));
+      if (file.remaining() == 0) {
+        return empty;
+      }
       byte[] body = file.readBytes();
       if (file.readInt() != checksum(body)) {
         throw new Malformed("its checksum is wrong");

@@ -41,6 +41,10 @@ public record GroupView(
     return members.stream().map(Address::region).distinct().count() == 1;
   }
 
+  public boolean isAllIn(String region) {
+    return members.stream().allMatch(it -> it.region().equals(region));
+  }
+
   /** An entry that was committed while the members were in several regions, or 0. */
   public long spreadIndex() {
     return isInOneRegion() ? 0 : committedIndex;

@@ -45,7 +45,7 @@ class AdoptionRulesTest {
         new DiskIdentity(0, new StoreIdentity(cluster, store, FIXED, List.of(), "")),
         FIXED,
         List.of(),
-        new ReplicaSummary(false, true, List.of(0), members, List.of()),
+        new ReplicaSummary(false, true, List.of(0), members, List.of(), List.of(), List.of()),
         false);
   }
 }

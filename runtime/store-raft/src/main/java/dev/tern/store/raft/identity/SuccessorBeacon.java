@@ -6,15 +6,16 @@ import dev.tern.core.port.Network;
 import dev.tern.store.raft.config.StoreSettings;
 import dev.tern.store.raft.group.GroupSettings;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps telling the founders that have left group 0 who replaced them. Should they start on old
+ * Keeps telling the nodes that have left a group who has group 0 now. Should they start on old
  * disks, with their old configuration, nothing else names those nodes, and they would serve as a
  * second store. Use it on the loop.
  */
-final class FounderBeacon {
+final class SuccessorBeacon {
   /** Some are heard within {@link GroupSettings#COLD_LISTEN_MS}, even if one must redial first. */
   private static final int EVERY_MS = GroupSettings.COLD_LISTEN_MS / 4;
 
@@ -22,18 +23,20 @@ final class FounderBeacon {
   private final Network network;
   private final Address self;
   private final List<Address> founders;
-  private final Supplier<Optional<IdentityMessage.Replaced>> news;
+  private final Supplier<@Nullable StoreIdentity> store;
+  private final Supplier<ReplicaSummary> replicas;
   private Loop.Timer timer;
 
-  /** {@code news} is empty while the node has no store. */
-  FounderBeacon(
+  SuccessorBeacon(
       Loop loop,
       Network network,
       StoreSettings settings,
-      Supplier<Optional<IdentityMessage.Replaced>> news) {
+      Supplier<@Nullable StoreIdentity> store,
+      Supplier<ReplicaSummary> replicas) {
     this.loop = loop;
     this.network = network;
-    this.news = news;
+    this.store = store;
+    this.replicas = replicas;
     self = settings.self().address();
     founders = settings.founders().stream().map(StoreSettings.Node::address).toList();
     timer = loop.scheduleMs(0, this::tick);
@@ -48,12 +51,13 @@ final class FounderBeacon {
       return; // The others ask it.
     }
     timer = loop.scheduleMs(EVERY_MS, this::tick);
-    news.get().filter(it -> it.members().contains(self)).ifPresent(this::tellFounders);
-  }
-
-  private void tellFounders(IdentityMessage.Replaced word) {
-    founders.stream()
-        .filter(it -> !word.members().contains(it))
-        .forEach(it -> network.peer(it).send(word));
+    ReplicaSummary known = replicas.get();
+    if (store.get() instanceof StoreIdentity own && known.members().contains(self)) {
+      IdentityMessage word = new IdentityMessage.Replaced(own.id(), known.members());
+      Stream.concat(founders.stream(), known.retired().stream())
+          .distinct()
+          .filter(it -> !known.members().contains(it))
+          .forEach(it -> network.peer(it).send(word));
+    }
   }
 }

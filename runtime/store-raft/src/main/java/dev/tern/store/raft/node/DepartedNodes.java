@@ -1,0 +1,89 @@
+package dev.tern.store.raft.node;
+
+import dev.tern.core.port.Address;
+import dev.tern.store.raft.wire.GroupView;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * What a node remembers of the nodes that its groups have left. Old disks know nothing of what came
+ * after them, so these lists say whom to tell, and whom to ask. Use it on the loop.
+ */
+final class DepartedNodes {
+  private static final String RETIRED = "retired";
+  private static final String EXCUSED = "directory.spread";
+
+  /** Each is dialled for good, though most are dead. */
+  private static final int MOST_RETIRED = 32;
+
+  private final StoreFolder folder;
+  private final DiskWorkers workers;
+  private final String region;
+  private List<Address> retired;
+  private List<Address> excused;
+
+  /**
+   * @param listedAbroad the nodes of other regions in {@code store.directory}
+   * @param foundedAbroad whether the directory's first members were not all in this region
+   */
+  DepartedNodes(
+      StoreFolder folder,
+      DiskWorkers workers,
+      String region,
+      List<Address> listedAbroad,
+      boolean foundedAbroad) {
+    this.folder = folder;
+    this.workers = workers;
+    this.region = region;
+    retired = folder.readNodes(RETIRED).orElse(List.of());
+    // Up to disk format 7 the file was empty, and excused every node.
+    boolean excusesAll = foundedAbroad || folder.has(EXCUSED);
+    excused =
+        folder
+            .readNodes(EXCUSED)
+            .orElseGet(() -> excusesAll ? save(EXCUSED, listedAbroad) : List.of());
+  }
+
+  /** The nodes that have left one of the region's groups, the latest first. */
+  List<Address> retired() {
+    return retired;
+  }
+
+  /** Notes a change of one of the region's groups. */
+  void moved(GroupView from, GroupView to) {
+    Stream<Address> left = from.members().stream().filter(it -> !to.members().contains(it));
+    retire(Stream.concat(left, retired.stream()));
+  }
+
+  /** Takes over what the neighbours know, who may have been here for longer. */
+  void heardOf(List<Address> retiredEarlier) {
+    retire(Stream.concat(retired.stream(), retiredEarlier.stream()));
+  }
+
+  private void retire(Stream<Address> latestFirst) {
+    List<Address> next = latestFirst.distinct().limit(MOST_RETIRED).toList();
+    retired = next.equals(retired) ? retired : save(RETIRED, next);
+  }
+
+  /**
+   * The nodes that were listed while the directory spanned regions. Once it is all in this one
+   * again they have left, and a restart does not wait for them. The list only grows, so a node that
+   * is not on it is asked by every earlier copy of this disk too.
+   */
+  List<Address> excused() {
+    return excused;
+  }
+
+  /** Notes where the directory is, and what the configuration now lists. */
+  void review(GroupView directory, List<Address> listedAbroad) {
+    if (!directory.isAllIn(region) && !excused.containsAll(listedAbroad)) {
+      excused =
+          save(EXCUSED, Stream.concat(excused.stream(), listedAbroad.stream()).distinct().toList());
+    }
+  }
+
+  private List<Address> save(String name, List<Address> nodes) {
+    workers.attempt("write the file " + name, () -> folder.writeNodes(name, nodes));
+    return nodes;
+  }
+}
