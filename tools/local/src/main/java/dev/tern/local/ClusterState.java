@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.tern.server.config.NodeConfig;
+import dev.tern.store.raft.placement.DirectoryPlanner;
+import dev.tern.store.raft.placement.InitialMembers;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -16,7 +18,6 @@ import java.util.stream.Stream;
 
 /** All that is known of a cluster between commands. It is changed only under the folder's lock. */
 final class ClusterState {
-  private static final int LEAST_DIRECTORY_MEMBERS = 3;
 
   /** A node's place in the cluster, and its latest process. */
   static final class Seat {
@@ -204,13 +205,14 @@ final class ClusterState {
     return requireNonNull(foundings.get(region));
   }
 
-  /** Seats the first regions. The directory gets a member in each, and three at least if it can. */
+  /** Seats the first regions. The directory is founded with all the members that it is to have. */
   void found() {
     spec.regions().stream().filter(region -> !region.absentAtStart()).forEach(this::addRegion);
+    List<Integer> nodes = regions().stream().map(it -> seatsOf(it).size()).toList();
     List<Seat> directory =
         seats.stream()
             .sorted(Comparator.comparingInt(seat -> seatsOf(seat.region).indexOf(seat)))
-            .limit(Math.max(LEAST_DIRECTORY_MEMBERS, regions().size()))
+            .limit(Math.max(InitialMembers.REPLICAS, DirectoryPlanner.sizeFor(nodes)))
             .toList();
     regions()
         .forEach(region -> foundings.put(region, new Founding(seatsOf(region), directory, false)));

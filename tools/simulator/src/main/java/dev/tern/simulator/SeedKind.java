@@ -5,6 +5,7 @@ import dev.tern.simulator.rollback.RollbackSimulation;
 import dev.tern.simulator.standby.BackupSimulation;
 import dev.tern.simulator.standby.MixedSimulation;
 import dev.tern.simulator.standby.StandbySimulation;
+import dev.tern.simulator.store.DirectorySimulation;
 import dev.tern.simulator.store.StoreSimulation;
 import dev.tern.testkit.rooms.RoomSimulation;
 import dev.tern.testkit.simulation.ReceiptSimulation;
@@ -46,7 +47,10 @@ public enum SeedKind {
    */
   BACKUPS(0, BackupSimulation::run),
   /** Presence, events, ticks and the calendar, through long faults. It too must be asked for. */
-  ROOMS(0, RoomSimulation::run);
+  ROOMS(0, RoomSimulation::run),
+
+  /** The directory of three regions of three nodes, which lose machines and disks. Ask for it. */
+  DIRECTORY(0, DirectorySimulation::run);
 
   /** A prime, so that a kind may still choose by whether its seed is even, or a multiple of 3. */
   private static final int CYCLE = 23;

@@ -86,7 +86,7 @@ public final class DirectoryCheckPoll {
 
   private String nameOf(int id) {
     if (!(view.topology().region(id) instanceof Topology.Region region)) {
-      return "region " + id;
+      return id == DirectoryCheck.ANY_REGION ? "any region that has joined" : "region " + id;
     }
     return region.standing().lost() ? "the restore of " + region.name() : region.name();
   }

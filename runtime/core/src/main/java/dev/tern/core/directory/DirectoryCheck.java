@@ -30,6 +30,9 @@ public record DirectoryCheck(
   /** Stands for a region's topology, among the numbers of its shards. */
   public static final int TOPOLOGY = Limits.SHARDS;
 
+  /** Is awaited by a directory that was rebuilt from nothing, until it is told a topology. */
+  public static final int ANY_REGION = 0;
+
   /** A shard whose last claim is from an older round gives its names again. */
   private static final int MOST_ROUNDS = 64;
 
@@ -112,6 +115,12 @@ public record DirectoryCheck(
         ended.subList(Math.max(0, ended.size() - MOST_ROUNDS), ended.size()),
         everyone(topology, lost -> !vouched && awaits(lost.id())),
         false);
+  }
+
+  DirectoryCheck awaitingAnyRegion() {
+    BitSet parts = new BitSet();
+    parts.set(TOPOLOGY);
+    return new DirectoryCheck(position, earlier, List.of(new Awaited(ANY_REGION, parts)), vouched);
   }
 
   DirectoryCheck afterClaim() {

@@ -36,8 +36,13 @@ public record DirectoryState(Rows rows) {
     }
   }
 
-  public void coldStart(long id) {
-    rows.put(rows.check().afterColdStart(id, rows.topology()));
+  /**
+   * @param afterLoss whether the group has ever gone on without a disk. An empty directory is then
+   *     no new one, and does not even know whom to ask.
+   */
+  public void coldStart(long id, boolean afterLoss) {
+    DirectoryCheck next = rows.check().afterColdStart(id, rows.topology());
+    rows.put(afterLoss && rows.topology().regions().isEmpty() ? next.awaitingAnyRegion() : next);
   }
 
   public Claim claim(ActorId actor, int region) {
@@ -120,6 +125,7 @@ public record DirectoryState(Rows rows) {
             .afterRecalling(standing, next)
             .afterAnswer(answer.region(), DirectoryCheck.TOPOLOGY));
     if (next.version() != standing.version()) {
+      rows.put(rows.check().afterAnswer(DirectoryCheck.ANY_REGION, DirectoryCheck.TOPOLOGY));
       install(next);
     }
   }

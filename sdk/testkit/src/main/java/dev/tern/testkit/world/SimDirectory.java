@@ -68,15 +68,25 @@ public final class SimDirectory {
 
   /** Most members restart, with all that they had. */
   public void coldStart() {
-    state.coldStart(world.nextId());
+    state.coldStart(world.nextId(), false);
   }
 
   /** Most members restart on bad disks, and the log loses all that came after a time. */
   public void goBackTo(long nanos) {
+    forgetAfter(nanos);
+    coldStart();
+  }
+
+  /** Every member loses its disk, and the directory begins again from nothing. */
+  public void loseAll() {
+    forgetAfter(-1);
+    state.coldStart(world.nextId(), true);
+  }
+
+  private void forgetAfter(long nanos) {
     locations.values().forEach(history -> history.removeIf(it -> it.nanos() > nanos));
     topologies.removeIf(it -> it.nanos() > nanos);
     checks.removeIf(it -> it.nanos() > nanos);
-    coldStart();
   }
 
   /** Has every replica lag by so much more than it would. */

@@ -104,6 +104,17 @@ final class DirectoryGoesBackTest {
   }
 
   @Test
+  void norIfNothingIsLeftOfTheDirectoryAndAnotherRegionAsksAtOnce() {
+    append(west, "ana", 1);
+    Topology before = directory.topology();
+    directory.loseAll();
+
+    assertThat(append(east, "ana", 2)).containsExactly(1L, 2L);
+    assertThat(append(south, "bo", 3)).containsExactly(3L);
+    assertThat(directory.topology()).isEqualTo(before);
+  }
+
+  @Test
   void norIfItsShardIsOfAFormatThatStoredNoPosition() {
     storesPositions = false;
     append(west, "ana", 1);

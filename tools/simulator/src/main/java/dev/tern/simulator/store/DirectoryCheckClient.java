@@ -28,14 +28,18 @@ record DirectoryCheckClient(StoreCluster cluster, String region, Loop loop, Dire
   }
 
   private void identify(DirectoryCheck check, Result<Topology> result) {
-    if (result instanceof Result.Ok<Topology>(Topology topology)) {
+    if (result instanceof Result.Ok<Topology>(Topology told)) {
+      // An empty directory is told of the regions by one that remembers them.
+      Topology topology =
+          told.version() == 0 ? cluster.topologies.getOrDefault(region, told) : told;
       topology.regions().stream()
-          .filter(it -> it.name().equals(region) && check.awaits(it.id()))
+          .filter(it -> it.name().equals(region) && (check.awaits(it.id()) || told.lacks(it.id())))
           .forEach(it -> refill(check, it.id(), topology));
     }
   }
 
   private void refill(DirectoryCheck check, int id, Topology topology) {
+    cluster.answersBegun.merge(region, 1, Integer::sum);
     Map<ActorId, Claim> granted = cluster.granted.getOrDefault(region, Map.of());
     List<CheckAnswer.Name> missing =
         granted.entrySet().stream()

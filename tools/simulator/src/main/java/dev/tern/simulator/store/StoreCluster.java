@@ -2,6 +2,7 @@ package dev.tern.simulator.store;
 
 import dev.tern.core.ActorId;
 import dev.tern.core.directory.Claim;
+import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Address;
 import dev.tern.simulator.disk.SimDisk;
 import dev.tern.store.raft.config.StoreSettings;
@@ -56,6 +57,12 @@ final class StoreCluster {
   /** By region, the names that a script has been granted, as its shards would hold them. */
   final Map<String, Map<ActorId, Claim>> granted = new HashMap<>();
 
+  /** By region, the latest topology that it has seen. */
+  final Map<String, Topology> topologies = new HashMap<>();
+
+  /** By region, how often it has begun to answer the directory's check. */
+  final Map<String, Integer> answersBegun = new HashMap<>();
+
   /** Whether the clients are holding still. */
   boolean quiet;
 
@@ -87,7 +94,7 @@ final class StoreCluster {
     }
   }
 
-  private static StoreSettings.Node node(String region, int number) {
+  static StoreSettings.Node node(String region, int number) {
     String name = region + "-" + number;
     return new StoreSettings.Node(name, "zone-" + number % 3, new Address(region, name, 7000, 0));
   }
@@ -104,9 +111,13 @@ final class StoreCluster {
       directoryFounders = founders.stream().map(StoreSettings.Node::address).toList();
     } else {
       Stream<StoreMachine> own = machines.stream().limit(regionLife == 1 ? 1 : 0);
-      directoryFounders =
-          Stream.concat(foreign.stream(), own).map(it -> it.self.address()).toList();
+      directoryFounders = Stream.concat(firstAbroad(), own).map(it -> it.self.address()).toList();
     }
+  }
+
+  /** The first founder of each other region. */
+  Stream<StoreMachine> firstAbroad() {
+    return foreign.stream().filter(it -> neighboursOf(it).getFirst() == it);
   }
 
   StoreMachine addMachine() {
@@ -143,7 +154,7 @@ final class StoreCluster {
     List<Address> seeds = machines.stream().map(it -> it.self.address()).toList();
     return StoreSettings.defaults(
             machine.self,
-            own ? founders : List.of(machine.self),
+            own ? founders : neighboursOf(machine).stream().map(it -> it.self).toList(),
             machine.groups,
             own ? directoryWith(listedAbroad) : firstDirectory,
             1 << 30)
@@ -151,6 +162,11 @@ final class StoreCluster {
         .withReplaceAfterMs(shape.replaceAfterMs())
         .withSnapshotLogBytes(shape.snapshotLogBytes())
         .withScrub(new ScrubSettings(shape.scrubIntervalMs(), 8 << 20));
+  }
+
+  /** The machines of a machine's region, and so that one too. */
+  List<StoreMachine> neighboursOf(StoreMachine machine) {
+    return everyone().stream().filter(it -> it.region().equals(machine.region())).toList();
   }
 
   List<Address> directoryWith(List<Address> abroad) {
@@ -191,8 +207,9 @@ final class StoreCluster {
   boolean isWhole(long sinceNanos) {
     return hasConfirmed(sinceNanos)
         && everyone().stream().allMatch(StoreMachine::isReady)
-        && IntStream.range(0, shape.groups()).allMatch(group -> isWhole(group, machines))
-        && isWhole(GroupView.DIRECTORY, everyone());
+        && IntStream.range(0, shape.groups())
+            .allMatch(group -> isWhole(group, machines, machines.size() < REPLICAS ? 1 : REPLICAS))
+        && isWhole(GroupView.DIRECTORY, everyone(), everyone().size() < REPLICAS ? 1 : REPLICAS);
   }
 
   /** Whether each shard and the directory have confirmed a write since a time. */
@@ -201,7 +218,7 @@ final class StoreCluster {
         .allMatch(subject -> confirmedAskedNanos.getOrDefault(subject, -1L) >= sinceNanos);
   }
 
-  private static boolean isWhole(int group, List<StoreMachine> candidates) {
+  static boolean isWhole(int group, List<StoreMachine> candidates, int members) {
     List<ReplicaHealth> replicas =
         candidates.stream()
             .map(machine -> machine.health().get(GroupView.nameOf(group)))
@@ -210,7 +227,7 @@ final class StoreCluster {
     long leaders =
         replicas.stream().filter(it -> it.phase() == ReplicaHealth.Phase.LEADING).count();
     return leaders == 1
-        && replicas.size() == (candidates.size() < REPLICAS ? 1 : REPLICAS)
+        && replicas.size() == members
         && replicas.stream().map(ReplicaHealth::term).distinct().count() == 1
         && replicas.stream().allMatch(it -> it.detail().startsWith("led by"));
   }

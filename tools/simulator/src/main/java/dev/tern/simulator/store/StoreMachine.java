@@ -298,6 +298,10 @@ final class StoreMachine {
     }
   }
 
+  String region() {
+    return self.address().region();
+  }
+
   boolean isReady() {
     return running != null && running.node().ready();
   }

@@ -21,7 +21,7 @@ final class StoreOperator {
   private static final int LOOK_EVERY_MS = 250;
 
   /** A newcomer looks like a member for a round trip or two before it is one. */
-  private static final int STEADY_LOOKS = 4;
+  static final int STEADY_LOOKS = 4;
 
   /** The guard may wait 15 s for old votes, and a node is replaced after as much as 12 s. */
   private static final int RECOVERY_MS = 90_000;
@@ -70,8 +70,8 @@ final class StoreOperator {
     heal();
   }
 
-  private void init() {
-    Stream.concat(cluster.foreign.stream(), Stream.of(cluster.machines.getFirst()))
+  void init() {
+    Stream.concat(cluster.firstAbroad(), Stream.of(cluster.machines.getFirst()))
         .forEach(first -> first.ask(node -> node.identity().found()));
   }
 

@@ -9,6 +9,7 @@ import dev.tern.store.raft.group.guard.LogPosition;
 import dev.tern.store.raft.group.guard.RejoinDecision;
 import dev.tern.store.raft.group.guard.RejoinGuard;
 import dev.tern.store.raft.group.guard.ReplicaStatus;
+import dev.tern.store.raft.group.guard.Stall;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -62,6 +63,7 @@ final class RejoinProtocol {
   private long neededAtMs;
   private boolean foundLeaderless;
   private RejoinDecision.@Nullable Admit admitted;
+  private @Nullable Stall stall;
   private List<Address> awaited = List.of();
   private boolean newcomer;
   private boolean mayElect;
@@ -144,6 +146,9 @@ final class RejoinProtocol {
     if (context.nowMs() >= votesExpireMs && poll.openedMs() < votesExpireMs) {
       poll.close();
     }
+    if (admitted == null) {
+      contacts.addAll(own.get().roster().everyone());
+    }
     poll.ask(contacts);
     weigh();
   }
@@ -153,20 +158,25 @@ final class RejoinProtocol {
    */
   private void remindMembers() {
     neededAtMs = context.nowMs() + NEEDED_GAP_MS;
-    Set<Address> members = (roster().isKnown() ? roster() : guard.founders()).everyone();
+    ReplicaStatus standing = own.get();
+    GroupMembers known = standing.roster().isKnown() ? standing.roster() : guard.founders();
+    Set<Address> members = known.everyone();
+    // Members that no log names are those of a plan, which is as new as its entry.
+    LogPosition asOf = roster().isKnown() ? disk.end() : disk.end().max(standing.committed());
     for (Address member : members) {
       if (!member.equals(context.self())) {
         context.send(
             member,
             RaftEnvelope.Kind.NEEDED,
             0,
-            out -> disk.end().write(out.writeList(members, Address::write)));
+            out -> asOf.write(out.writeList(members, Address::write)));
       }
     }
   }
 
   void askAfresh() {
     heardBefore.clear();
+    stall = null;
     foundLeaderless = false;
     poll.close();
     poll.ask(contacts);
@@ -219,7 +229,11 @@ final class RejoinProtocol {
       consider(resumed, witnesses.record());
       return;
     }
-    switch (guard.weigh(own.get(), poll.answers(), poll.openedMs() >= votesExpireMs)) {
+    if (guard.stall(own.get(), poll.answers()) instanceof Stall seen
+        && (stall == null || !stall.roster().equals(seen.roster()))) {
+      stall = seen;
+    }
+    switch (guard.weigh(own.get(), poll.answers(), poll.openedMs() >= votesExpireMs, stall)) {
       case RejoinDecision.Wait wait -> {
         waitingFor = wait.reason();
         awaited = wait.silent();
@@ -438,6 +452,16 @@ final class RejoinProtocol {
       return new CorruptData("the disk is from before the group went on without it");
     }
     return null;
+  }
+
+  /**
+   * Whether to back anyone who would stand, though the replica may not vote yet. That election
+   * fails, and leaves the others in the term that a {@link Stall} waits for.
+   */
+  boolean needsNewTerm() {
+    return stall != null
+        && guard.stall(own.get(), poll.answers()) instanceof Stall now
+        && !stall.isFencedIn(now.roster(), poll.answers());
   }
 
   /** Whether the group has a leader and counted on this node for nothing when it was admitted. */

@@ -2,6 +2,7 @@ package dev.tern.store.raft.group;
 
 import dev.tern.core.port.Address;
 import dev.tern.store.raft.group.guard.LogPosition;
+import dev.tern.store.raft.group.guard.PlannedMembers;
 import dev.tern.store.raft.group.guard.ReplicaStatus;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,11 @@ public interface ReplicaOwner {
         public @Nullable ReplicaStatus standingWithoutReplica(String group) {
           return null;
         }
+
+        @Override
+        public @Nullable PlannedMembers lastPlan(String group) {
+          return null;
+        }
       };
 
   /** Other nodes that may hold the group, whatever this node's disk says of its members. */
@@ -67,4 +73,7 @@ public interface ReplicaOwner {
 
   /** What to answer for a group that has no open replica here, if this node knows it elsewhere. */
   @Nullable ReplicaStatus standingWithoutReplica(String group);
+
+  /** Of a group that has no leader, and can be rebuilt from nothing. Of any other, null. */
+  @Nullable PlannedMembers lastPlan(String group);
 }

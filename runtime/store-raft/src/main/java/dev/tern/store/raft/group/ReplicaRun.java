@@ -5,6 +5,7 @@ import dev.tern.store.raft.group.RaftEnvelope.Kind;
 import dev.tern.store.raft.group.ReplicaHealth.Phase;
 import dev.tern.store.raft.group.guard.GroupMembers;
 import dev.tern.store.raft.group.guard.LogPosition;
+import dev.tern.store.raft.group.guard.PlannedMembers;
 import dev.tern.store.raft.group.guard.RejoinDecision;
 import dev.tern.store.raft.group.guard.RejoinGuard;
 import dev.tern.store.raft.group.guard.ReplicaStatus;
@@ -123,7 +124,7 @@ final class ReplicaRun {
     }
     if (RejoinGuard.predatesLoss(verdict.mark(), new LogPosition(verdict.term(), 0))) {
       LOG.warn(
-          "Group {} goes on from {} without a member that was declared gone",
+          "Group {} goes on from {} without a member that was declared gone, or has lost its disk",
           name(),
           verdict.mark());
     }
@@ -219,7 +220,10 @@ final class ReplicaRun {
     boolean canvassing = question.body().readBoolean();
     LogPosition log = LogPosition.read(question.body());
     boolean supports =
-        canvassing && member != null && member.elections.supports(question.sender(), log);
+        canvassing
+            && (member == null
+                ? admission.needsNewTerm()
+                : member.elections.supports(question.sender(), log));
     admission.answer(question, standing(disk, supports));
     if (canvassing
         && member != null
@@ -265,6 +269,11 @@ final class ReplicaRun {
             supports,
             disk.commitMark.position(),
             disk.sightingsWith(context.self()));
+    if (standing.emptied()
+        && !standing.roster().isKnown()
+        && context.owner().lastPlan(name()) instanceof PlannedMembers plan) {
+      standing = standing.goingBy(plan);
+    }
     return emptied == null ? standing : standing.joining(emptied.joinedAt());
   }
 

@@ -218,6 +218,13 @@ public final class IdentityAgent {
         .toList();
   }
 
+  /** On the loop, once the store is known: where the neighbours have said that a group is. */
+  public Stream<GroupView> viewsOfNeighbours(int group) {
+    return poll.everToldBy(Objects.requireNonNull(store()))
+        .flatMap(it -> it.layout().stream())
+        .filter(it -> it.group() == group);
+  }
+
   /** On the loop: the seeds that were named last. */
   public List<Address> seeds() {
     return seeds;

@@ -22,11 +22,13 @@ public final class DirectoryRequests {
     SPREAD,
     /** A claim in a log of disk format 5, likewise. */
     UNCHECKED_CLAIM,
-    COLD_START,
+    /** A cold start in a log of disk format 7 or less, which never awaits a topology. */
+    OLD_COLD_START,
     CLAIM,
     CHECK_ANSWER,
     /** Answered as a claim is, and changes nothing. */
-    PEEK
+    PEEK,
+    COLD_START
   }
 
   /** A question's first byte. */

@@ -31,7 +31,8 @@ public record DirectoryRules() implements GroupRules {
         case FOLLOW -> validate(ActorId.read(entry), Location.read(entry));
         case TOPOLOGY -> Topology.read(entry);
         case SPREAD -> entry.readVarLong();
-        case COLD_START -> throw new Malformed("only a group's leader records a cold start");
+        case COLD_START, OLD_COLD_START ->
+            throw new Malformed("only a group's leader records a cold start");
         case CHECK_ANSWER -> {
           if (CheckAnswer.read(entry) instanceof CheckAnswer.Names it) {
             it.names().forEach(name -> validate(name.actor(), name.location()));
@@ -94,7 +95,8 @@ public record DirectoryRules() implements GroupRules {
         }
       }
       case SPREAD -> rows.raiseSpreadIndex(entry.readVarLong());
-      case COLD_START -> state.coldStart(entry.readLong());
+      case OLD_COLD_START -> state.coldStart(entry.readLong(), false);
+      case COLD_START -> state.coldStart(entry.readLong(), RejoinGuard.jumpsBefore(term) > 0);
       case CHECK_ANSWER -> state.take(CheckAnswer.read(entry)).write(answer);
     }
   }

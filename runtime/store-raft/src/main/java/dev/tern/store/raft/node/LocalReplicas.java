@@ -15,6 +15,7 @@ import dev.tern.store.raft.group.Replicas;
 import dev.tern.store.raft.group.SetAsideFiles;
 import dev.tern.store.raft.group.guard.GroupMembers;
 import dev.tern.store.raft.group.guard.LogPosition;
+import dev.tern.store.raft.group.guard.PlannedMembers;
 import dev.tern.store.raft.group.guard.ReplicaStatus;
 import dev.tern.store.raft.identity.DiskIdentity;
 import dev.tern.store.raft.identity.FoundingDisk;
@@ -30,6 +31,7 @@ import dev.tern.store.raft.wire.GroupView;
 import dev.tern.store.raft.wire.PlacementPlan;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -85,6 +87,9 @@ public final class LocalReplicas implements ReplicaOwner {
 
   /** Whether {@link #known} is more than the founding that a new disk has been told of. */
   private boolean informed;
+
+  /** Whether the directory's last plan came from its leader. */
+  private boolean directoryIsLed;
 
   /** By group: what keeps it from being as it should be here, besides a replica's health. */
   private final Map<Integer, String> warnings = new ConcurrentSkipListMap<>();
@@ -330,12 +335,29 @@ public final class LocalReplicas implements ReplicaOwner {
         : ReplicaStatus.withoutLog(at, GroupMembers.of(hint(number).members()));
   }
 
+  @Override
+  public @Nullable PlannedMembers lastPlan(String group) {
+    if (directoryIsLed || !group.equals(GroupView.nameOf(DIRECTORY))) {
+      return null;
+    }
+    return Stream.concat(
+            Stream.of(hint(DIRECTORY)).filter(_ -> informed), identity.viewsOfNeighbours(DIRECTORY))
+        .map(it -> new PlannedMembers(GroupMembers.of(it.members()), committedIn(it)))
+        .max(Comparator.comparing(PlannedMembers::committed))
+        .filter(it -> it.roster().spansRegions())
+        .orElse(null);
+  }
+
+  private static LogPosition committedIn(GroupView view) {
+    return view.committedIndex() == 0
+        ? LogPosition.NONE
+        : new LogPosition(view.term(), view.committedIndex());
+  }
+
   /** An entry that the group had committed when this node was no member, if it knows of one. */
   private LogPosition committedElsewhere(int group) {
     GroupView view = known.get(group);
-    return view == null || view.committedIndex() == 0 || view.members().contains(self)
-        ? LogPosition.NONE
-        : new LogPosition(view.term(), view.committedIndex());
+    return view == null || view.members().contains(self) ? LogPosition.NONE : committedIn(view);
   }
 
   private Optional<Integer> numberOf(String group) {
@@ -386,6 +408,8 @@ public final class LocalReplicas implements ReplicaOwner {
     boolean moved = false;
     for (PlacementPlan plan : plans) {
       if (plan.group() == DIRECTORY) {
+        directoryIsLed = plan.fresh();
+        replaceLostDirectory();
         noteMissingDirectory(plan);
         lookForSecondDirectory(plan);
       }
@@ -417,6 +441,14 @@ public final class LocalReplicas implements ReplicaOwner {
   /** Every region has groups of the same numbers, and shares only the directory. */
   private boolean isForeign(PlacementPlan plan) {
     return plan.group() != DIRECTORY && !plan.view().isAllIn(self.region());
+  }
+
+  /** If every member has lost its replica, nobody is left to say that this one is needed. */
+  private void replaceLostDirectory() {
+    String name = GroupView.nameOf(DIRECTORY);
+    if (!held.containsKey(DIRECTORY) && lastPlan(name) instanceof PlannedMembers plan) {
+      needed(name, plan.roster().members(), plan.committed());
+    }
   }
 
   /** An emptied node is ready before it opens that replica, and no other may be emptied by then. */

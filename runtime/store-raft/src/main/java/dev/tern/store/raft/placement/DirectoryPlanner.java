@@ -7,26 +7,38 @@ import dev.tern.core.directory.Topology.Standing;
 import dev.tern.core.port.Address;
 import dev.tern.store.raft.wire.PlacementPlan;
 import dev.tern.store.raft.wire.StoreMessage.Offer;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Plans the directory's members, on its leader: one in each active region, and never fewer than
- * three while there are nodes for them. A silent region keeps its member, since it may only be cut
- * off.
+ * Plans the directory's members, on its leader. They are spread evenly over the active regions, and
+ * are enough to bear any two machines if there are nodes for that. A silent region keeps its
+ * members, since it may only be cut off. journal/directory-members.md has the options.
  */
 public final class DirectoryPlanner {
   private record Heard(Offer offer, long atMs) {}
 
   private static final long FRESH_MS = 5000;
 
+  /** The fewest of which a majority outlives any two. */
+  private static final int BEARS_TWO = 5;
+
+  /** Without a region's two and one that has restarted, the rest still meet every majority. */
+  private static final int BEARS_A_REGION_AND_A_RESTART = 6;
+
   private final Map<String, Heard> offers = new HashMap<>();
-  private final Map<String, Standing> standings = new HashMap<>();
+
+  /** By name, in the order in which the regions joined. */
+  private final Map<String, Standing> standings = new LinkedHashMap<>();
+
   private final long startedAtMs;
   private List<Address> plannedFrom = List.of();
   private List<Address> wanted = List.of();
@@ -58,18 +70,33 @@ public final class DirectoryPlanner {
         .forEach(region -> standings.put(region.name(), standingOf(region)));
     boolean underWay =
         Set.copyOf(members).equals(Set.copyOf(plannedFrom))
-            && wanted.stream()
-                .anyMatch(node -> !members.contains(node) && usable().anyMatch(node::equals));
+            && wanted.stream().anyMatch(node -> !members.contains(node) && isUsable(node));
     if (!underWay) {
       plannedFrom = members;
       boolean settled = nowMs - startedAtMs >= StoreNodes.FRESH_MS;
-      wanted =
-          settled ? replace(members, topology).or(() -> resize(members)).orElse(members) : members;
+      wanted = settled ? nextStep(members, topology) : members;
       Check.that(
           wanted.equals(members) || PlacementPlan.isOneStep(members, wanted),
           "a plan moves several members");
     }
     return wanted;
+  }
+
+  /** How many members the directory should have, in regions that have so many nodes each. */
+  public static int sizeFor(Collection<Integer> nodes) {
+    int regions = nodes.size();
+    int inPairs = nodes.stream().mapToInt(it -> Math.min(it, 2)).sum();
+    int all = nodes.stream().mapToInt(it -> it).sum();
+    if (regions >= BEARS_TWO) {
+      return regions;
+    }
+    if (inPairs >= BEARS_TWO) {
+      return Math.min(inPairs, BEARS_A_REGION_AND_A_RESTART);
+    }
+    if (regions == 2 && inPairs == 2 * regions && all >= BEARS_TWO) {
+      return BEARS_TWO;
+    }
+    return Math.max(regions, all >= InitialMembers.REPLICAS ? InitialMembers.REPLICAS : 1);
   }
 
   /** A promoted region's old site is gone, and its new one would fail together with another. */
@@ -89,57 +116,78 @@ public final class DirectoryPlanner {
         && staying.stream().anyMatch(it -> it.standby().phase() != Standby.Phase.OFF);
   }
 
-  private Optional<List<Address>> replace(List<Address> members, Topology topology) {
+  private List<Address> nextStep(List<Address> members, Topology topology) {
     // A lost member goes first, since those that run may be needed to outvote it.
-    for (Address member :
-        members.stream().sorted(Comparator.comparing(it -> !standingOf(it).lost())).toList()) {
-      Standing standing = standingOf(member);
-      boolean departing =
-          standing.gone() || (standing == Standing.LEAVING && !needsLeaver(topology));
-      if (departing
-          || offers.values().stream()
-              .anyMatch(heard -> heard.offer().unwanted().contains(member))) {
-        List<Address> rest = RegionPlanner.without(members, member);
-        Optional<Address> newcomer =
-            best(rest)
-                .filter(node -> rest.size() < InitialMembers.REPLICAS || inRegion(node, rest) == 0);
-        if (newcomer.isPresent()) {
-          return Optional.of(with(rest, newcomer.get()));
-        }
-        if (rest.size() >= (departing ? 1 : InitialMembers.REPLICAS)) {
-          return Optional.of(rest);
-        }
+    List<Address> going =
+        members.stream()
+            .filter(it -> departs(it, topology) || isUnwanted(it))
+            .sorted(
+                Comparator.comparing((Address it) -> !standingOf(it).lost())
+                    .thenComparing(this::isUsable))
+            .toList();
+    int size =
+        sizeFor(
+            Stream.concat(members.stream().filter(it -> !going.contains(it)), usable())
+                .distinct()
+                .collect(Collectors.groupingBy(Address::region, Collectors.summingInt(_ -> 1)))
+                .values());
+    for (Address member : going) {
+      List<Address> rest = RegionPlanner.without(members, member);
+      Optional<Address> newcomer = best(rest);
+      if (newcomer.isPresent() && rest.size() < Math.max(size, InitialMembers.REPLICAS)) {
+        return with(rest, newcomer.get());
+      }
+      if (rest.size() >= (departs(member, topology) ? 1 : InitialMembers.REPLICAS)) {
+        return rest;
       }
     }
-    return Optional.empty();
+    return resize(members, size);
   }
 
-  private Optional<List<Address>> resize(List<Address> members) {
-    Optional<Address> spare =
-        members.stream()
-            .filter(
-                member ->
-                    members.size() >= InitialMembers.REPLICAS && inRegion(member, members) > 1)
-            .max(
-                Comparator.<Address>comparingLong(member -> inRegion(member, members))
-                    .thenComparing(Address::toString));
-    List<Address> needed =
-        spare.map(member -> RegionPlanner.without(members, member)).orElse(members);
+  private boolean departs(Address member, Topology topology) {
+    Standing standing = standingOf(member);
+    return standing.gone() || (standing == Standing.LEAVING && !needsLeaver(topology));
+  }
+
+  private boolean isUnwanted(Address member) {
+    return offers.values().stream().anyMatch(heard -> heard.offer().unwanted().contains(member));
+  }
+
+  private List<Address> resize(List<Address> members, int size) {
     Optional<Address> newcomer = best(members);
-    if (newcomer.isPresent() && inRegion(newcomer.get(), members) == 0) {
-      return Optional.of(with(needed, newcomer.get()));
+    if (newcomer.isPresent() && members.size() < size) {
+      return with(members, newcomer.get());
     }
-    if (members.size() < InitialMembers.REPLICAS && usable().count() >= InitialMembers.REPLICAS) {
-      return newcomer.map(node -> with(members, node));
+    Address spare =
+        members.stream()
+            .max(
+                byCrowding(members)
+                    .thenComparing(it -> !isUsable(it))
+                    .thenComparing(Address::toString))
+            .orElseThrow();
+    List<Address> rest = RegionPlanner.without(members, spare);
+    if (newcomer.isPresent() && inRegion(newcomer.get(), members) < inRegion(spare, rest)) {
+      return with(rest, newcomer.get());
     }
-    return members.size() > InitialMembers.REPLICAS ? Optional.of(needed) : Optional.empty();
+    // A change takes effect as it begins, so one that leaves no live majority stops the directory.
+    boolean wouldGoOn = 2 * rest.stream().filter(this::isUsable).count() > rest.size();
+    return rest.size() >= Math.max(size, InitialMembers.REPLICAS) && wouldGoOn ? rest : members;
   }
 
   /** A usable node that is no member, from the region with the fewest. */
   private Optional<Address> best(List<Address> members) {
-    return usable()
-        .filter(node -> !members.contains(node))
-        .min(Comparator.comparingLong(node -> inRegion(node, members)));
+    return usable().filter(node -> !members.contains(node)).min(byCrowding(members));
+  }
+
+  /** Of two regions, the older thus has the majority. */
+  private Comparator<Address> byCrowding(List<Address> members) {
+    List<String> regions = List.copyOf(standings.keySet());
+    return Comparator.<Address>comparingLong(it -> inRegion(it, members))
+        .thenComparingInt(it -> regions.indexOf(it.region()));
+  }
+
+  private boolean isUsable(Address node) {
+    return usable().anyMatch(node::equals);
   }
 
   private Stream<Address> usable() {

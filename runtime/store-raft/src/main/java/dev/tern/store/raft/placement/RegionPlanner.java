@@ -99,12 +99,15 @@ public final class RegionPlanner {
   public Optional<Offer> offer(String region, List<Address> directoryMembers, long spreadIndex) {
     Predicate<Address> spare = node -> !directoryMembers.contains(node);
     boolean hasChoice = roster.usableNodes().stream().anyMatch(spare.and(allowed));
-    List<Address> usable =
+    List<Address> members = roster.usableNodes().stream().filter(spare.negate()).toList();
+    Stream<Address> spares =
         roster.usableNodes().stream()
-            .filter(node -> !hasChoice || allowed.test(node) || !spare.test(node))
-            .sorted(Comparator.comparingInt(this::load))
-            .limit(OFFERED_NODES)
-            .toList();
+            .filter(hasChoice ? spare.and(allowed) : spare)
+            .sorted(
+                Comparator.<Address>comparingLong(it -> sharingZone(it, members))
+                    .thenComparingInt(this::load))
+            .limit(OFFERED_NODES);
+    List<Address> usable = Stream.concat(members.stream(), spares).toList();
     List<Address> unwanted =
         directoryMembers.stream()
             .filter(node -> node.region().equals(region) && roster.unwanted(node))

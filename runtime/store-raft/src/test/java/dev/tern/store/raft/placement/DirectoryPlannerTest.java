@@ -28,20 +28,31 @@ class DirectoryPlannerTest {
   private long nowMs;
 
   @Test
-  void keepsThreeUntilThereAreMoreRegionsAndThenOneEach() {
+  void hasEnoughMembersToBearAnyTwoMachinesOnceThereIsASecondRegion() {
+    assertThat(join("a")).containsExactly("a", "a", "a");
+    assertThat(join("b")).containsExactly("a", "a", "a", "b", "b");
+    assertThat(join("c")).containsExactly("a", "a", "b", "b", "c", "c");
+    assertThat(join("d")).containsExactly("a", "a", "b", "b", "c", "d");
+    assertThat(join("e")).containsExactly("a", "b", "c", "d", "e");
+    assertThat(join("f")).containsExactly("a", "b", "c", "d", "e", "f");
+  }
+
+  @Test
+  void givesNoRegionOfThreeHalfOfThemThoughItAloneHasTheNodes() {
+    Stream.of("b", "c").flatMap(it -> nodes(it).skip(1)).forEach(gone::add);
+
     assertThat(join("a")).containsExactly("a", "a", "a");
     assertThat(join("b")).containsExactly("a", "a", "b");
     assertThat(join("c")).containsExactly("a", "b", "c");
-    assertThat(join("d")).containsExactly("a", "b", "c", "d");
   }
 
   @Test
   void leavesARegionThatIsLeavingAndReturnsToItsNextIncarnation() {
     Stream.of("a", "b", "c", "d").forEach(this::join);
 
-    assertThat(leave(1)).containsExactly("b", "c", "d");
-    assertThat(leave(2)).hasSize(3).containsOnly("c", "d");
-    assertThat(join("a")).containsExactly("a", "c", "d");
+    assertThat(leave(1)).containsExactly("b", "b", "c", "c", "d", "d");
+    assertThat(leave(2)).containsExactly("c", "c", "c", "d", "d");
+    assertThat(join("a")).containsExactly("a", "a", "c", "c", "d", "d");
   }
 
   @Test
@@ -49,10 +60,10 @@ class DirectoryPlannerTest {
     Stream.of("a", "b", "c").forEach(this::join);
     regions.replaceAll(it -> it.with(Standby.NEVER.wanted()));
 
-    assertThat(leave(1)).containsExactly("a", "b", "c");
+    assertThat(leave(1)).containsExactly("a", "a", "b", "b", "c", "c");
 
     regions.set(0, regions.getFirst().with(Standing.LEFT, 2));
-    assertThat(settle()).hasSize(3).containsOnly("b", "c");
+    assertThat(settle()).containsExactly("b", "b", "b", "c", "c");
   }
 
   @Test
@@ -64,16 +75,18 @@ class DirectoryPlannerTest {
 
     assertThat(planner.plan(members, new Topology(1, regions, SchemaHistory.NONE), nowMs))
         .extracting(Address::region)
-        .containsOnly("a", "c");
+        .filteredOn("b"::equals)
+        .hasSize(1);
+    assertThat(settle()).containsOnly("c");
   }
 
   @Test
   void replacesAGoneNodeWithinItsRegionButKeepsASilentRegionsMember() {
     Stream.of("a", "b", "c", "d").forEach(this::join);
-    members.stream().filter(member -> member.region().equals("b")).forEach(gone::add);
+    members.stream().filter(member -> member.region().equals("b")).limit(1).forEach(gone::add);
     cutOff.add("c");
 
-    assertThat(settle()).containsExactly("a", "b", "c", "d");
+    assertThat(settle()).containsExactly("a", "a", "b", "b", "c", "d");
     assertThat(members).doesNotContainAnyElementsOf(gone);
   }
 

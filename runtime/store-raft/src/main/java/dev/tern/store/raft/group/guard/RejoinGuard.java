@@ -23,10 +23,6 @@ public record RejoinGuard(Address self, GroupMembers founders) {
   public static final String RESTORE_ADVICE =
       "stop the region's nodes and run 'tern promote'. Only if it has no standby, save its disks with 'tern backup --stopped' and go on with 'tern restore'; see the runbook on lost disks";
 
-  /** Only the directory spans regions, and it has no standby. */
-  private static final String NEW_CLUSTER_ADVICE =
-      "back the regions up and restore them into a new cluster, as the runbook on lost disks says";
-
   private static final String NO_COPY_ADVICE =
       "run 'tern promote' or, if the region has no standby, restore a backup";
 
@@ -58,13 +54,23 @@ public record RejoinGuard(Address self, GroupMembers founders) {
     return term % TERMS_A_JUMP / TERMS_BETWEEN_LOSSES;
   }
 
+  /** As the other, for a replica that knows of no term in which it cannot have had a leader. */
+  public RejoinDecision weigh(
+      ReplicaStatus own, Map<Address, ReplicaStatus> others, boolean oldVotesExpired) {
+    return weigh(own, others, oldVotesExpired, null);
+  }
+
   /**
    * @param others answers to questions that this run of the replica asked
    * @param oldVotesExpired whether those questions left so long after the restart that no vote from
    *     before it can still help to win an election
+   * @param stall the first that these questions showed, if any
    */
   public RejoinDecision weigh(
-      ReplicaStatus own, Map<Address, ReplicaStatus> others, boolean oldVotesExpired) {
+      ReplicaStatus own,
+      Map<Address, ReplicaStatus> others,
+      boolean oldVotesExpired,
+      @Nullable Stall stall) {
     Map<Address, ReplicaStatus> answers = new HashMap<>(others);
     answers.put(self, own);
     // A disk that is shown to be old may have forgotten as much as an empty one.
@@ -94,6 +100,10 @@ public record RejoinGuard(Address self, GroupMembers founders) {
     answers.keySet().retainAll(everyone);
     for (ReplicaStatus answer : answers.values()) {
       term = Math.max(term, answer.term());
+    }
+    if (roster.spansRegions()
+        && answers.values().stream().anyMatch(it -> it.beganAnewWithout(roster))) {
+      return new RejoinDecision.Wait("the group is being rebuilt with other members: wait");
     }
     boolean led = isLed(answers, term);
     RejoinDecision.Admit admit =
@@ -125,6 +135,9 @@ public record RejoinGuard(Address self, GroupMembers founders) {
         loss = loss != null ? loss : missedChange(roster, best.roster(), mark);
       }
       loss = loss != null ? loss : missingCommit(roster, answers, admit.mark());
+      if (loss != null && roster.spansRegions()) {
+        return rebuild(admit, answers, longest);
+      }
       if (loss != null) {
         return nothingLeft(admit, answers) ? noCopy(roster) : loss;
       }
@@ -137,6 +150,12 @@ public record RejoinGuard(Address self, GroupMembers founders) {
     boolean cannotHaveVoted = oldVotesExpired || !everyone.contains(self);
     if (led && cannotHaveVoted && roster.meetsEveryMajority(remembers)) {
       return admit;
+    }
+    if (stall != null && !stillGrowing && stall.isFencedIn(roster, answers)) {
+      return cannotHaveVoted
+          ? admit
+          : new RejoinDecision.Wait(
+              "waiting until any vote that it has forgotten has expired, which takes 15 s from its start");
     }
     return new RejoinDecision.Wait(
         "waiting for " + silent + " to answer: start it, or declare it gone if it never will",
@@ -171,11 +190,33 @@ public record RejoinGuard(Address self, GroupMembers founders) {
     return new RejoinDecision.Admit(term, mark, roster, !isLed(answers, term));
   }
 
-  /** The disk and the configuration may both be out of date; the best log is not. */
+  /** The stall that the answers show, or null if they show none. */
+  public @Nullable Stall stall(ReplicaStatus own, Map<Address, ReplicaStatus> others) {
+    Map<Address, ReplicaStatus> answers = new HashMap<>(others);
+    answers.put(self, own);
+    return Stall.of(newestRoster(answers), answers);
+  }
+
+  /**
+   * Only the directory spans regions, and they give it back whatever it lacks. So it goes on from
+   * the best log that is left, or from none. journal/directory-members.md has the argument.
+   */
+  private static RejoinDecision rebuild(
+      RejoinDecision.Admit admit, Map<Address, ReplicaStatus> answers, LogPosition longest) {
+    return admit.leaderless()
+        ? afterJump(admit, answers, longest)
+        : new RejoinDecision.Wait(
+            "most members are empty: waiting for them to catch up, or for the leader to resign");
+  }
+
+  /**
+   * The disk and the configuration may both be out of date; the best log is not. If no log is left,
+   * the latest plan that any node has seen stands for it.
+   */
   private GroupMembers newestRoster(Map<Address, ReplicaStatus> answers) {
     return answers.values().stream()
         .filter(answer -> answer.roster().isKnown())
-        .max(Comparator.comparing(ReplicaStatus::log))
+        .max(Comparator.comparing(ReplicaStatus::log).thenComparing(ReplicaStatus::committed))
         .map(ReplicaStatus::roster)
         .orElse(founders);
   }
@@ -202,7 +243,7 @@ public record RejoinGuard(Address self, GroupMembers founders) {
                 showsAnOldCopy(answers)
                     ? "lack what they were seen to hold, so some disk is an old copy"
                     : "came back empty or as copies",
-                roster.spansRegions() ? NEW_CLUSTER_ADVICE : RESTORE_ADVICE));
+                RESTORE_ADVICE));
   }
 
   private static boolean showsAnOldCopy(Map<Address, ReplicaStatus> answers) {

@@ -79,6 +79,31 @@ public record ReplicaStatus(
     return with(emptied, listed, at);
   }
 
+  /** Of an empty replica, whose node has seen these members in a plan. */
+  public ReplicaStatus goingBy(PlannedMembers plan) {
+    return new ReplicaStatus(
+        role,
+        term,
+        log,
+        lost,
+        emptied,
+        plan.roster(),
+        gone,
+        syncMs,
+        supports,
+        committed.max(plan.committed()),
+        sightings,
+        listed,
+        joinedAt);
+  }
+
+  /** Whether it was admitted to a group with no log, whose members are not these. */
+  boolean beganAnewWithout(GroupMembers members) {
+    return role != Role.RETURNING
+        && log.equals(LogPosition.NONE)
+        && !roster.everyone().equals(members.everyone());
+  }
+
   private ReplicaStatus with(boolean emptied, List<Address> listed, LogPosition joinedAt) {
     return new ReplicaStatus(
         role, term, log, lost, emptied, roster, gone, syncMs, supports, committed, sightings,
