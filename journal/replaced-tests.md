@@ -43,7 +43,7 @@ All have since been made strict again. K7's and D110's cases are marked as expec
 | `SilentLossesTest`, `OldDirectoryTest`, `OldStoreIT`, `StoreMachine` | contract | The guard's case passes, and a twin shows the limit. KN6's case counts leaders in every timing, but ignores the simulator's other findings. |
 | Marked cases of K16, K18, E60, K221, M17, M82, M83, C2101, E92, E120, E160, E180, E1107, D20, D113, D202, D203, KN8, U2009, U7, KN3, KN5, KN7, KN9, K10, D640 and S181 | contract | Each asserts the stated outcome. |
 | Deleted marked cases of O40, W8, and K7 in `StoreGoesBackTest` | contract | O40 and K7 have unmarked twins. W8 concerns only the sample's earlier builds. |
-| Planted bugs | contract | Five went with their code. `task-logs-made-up-key` is not caught by its test, and whether it was before is not known. |
+| Planted bugs | contract | Five went with their code. `task-logs-made-up-key` is caught by `TaskAttacksTest#aKeyOfNoRegionEndsItsTaskAsARejectionDoes`. Its old test refunds on any failure, and a host now finds such a key invalid. |
 
 ## Is a fix left to try?
 
@@ -55,9 +55,15 @@ All have since been made strict again. K7's and D110's cases are marked as expec
 | D7, D110, D113 | **no** | Ask for the operator's word if an unmarked history meets a deque or a sorted collection. Record at the upgrade those initial values that can be recorded. Hold a restore of a backup of format 4 or older to `UpgradeCheck`. |
 | D200 | **no** | State behind an interface or reflection still passes. Refuse a class from another jar whose code cannot be followed, unless it is marked. |
 | KN5, for one region | **no** | The loss cannot be avoided, but its silence can. The page names the fix: callees keep a record for a week, as traders do. |
+<<<<<<< HEAD
 | KN4 | **no** | `promote --stopped` does not read a promoted guest's disks, which may hold a newer copy. |
 | G60, G61, G110 | yes, now | A region that was left alone and is joined again had no guard. [It has one](remedies.md#a-region-that-was-left-alone). |
 | KN10 | yes, now | Only founders were told who replaced them. Every retired member is. |
+=======
+| KN4 | yes | `promote --stopped` reads a promoted guest's disks too. What no disk that is left knows to be committed is lost. |
+| G60, G61, G110 | **no** | A region that was left alone and is joined again has no guard. Remove `directory.spread` when the last other region leaves, once the configuration no longer lists it. |
+| KN10 | **no** | Only founders are told who replaced them. Tell every retired member. |
+>>>>>>> main
 | WD11 | **no** | `tern erase` can succeed before the list has the key. Refuse it without the list's folder, unless the operator says so. |
 | M8 | **no,** for keys of `675720e5` | Those are applied again through another region. Put them in doubt for 15 minutes after that upgrade, as for X10. The bounds on memory are a true limit. |
 | K18, WD12 | yes | Promise 5 demands an answer that no disk holds, and a forgotten key has the bytes of a new one. |
@@ -72,7 +78,6 @@ The other pages of these losses admit nothing that is left.
 The known issues omit these open losses and wrong answers. None is a limit that no system avoids.
 
 - The watch that is not told of a loss, and what is left above of U4, K7, D113, D200, KN5, G60 and M8.
-- Blocking work is done again if its result is over 8 MiB, or cannot be logged and lies behind `Object`. The task could be listed instead.
 - With `allOf`, one branch's rejection hides a bug in its neighbour, so the task ends half done and is not listed.
 - An old Java client misreads a bare result whose `long` became a `double`. Only `tern check` says so.
 
