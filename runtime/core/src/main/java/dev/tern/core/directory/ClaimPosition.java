@@ -7,8 +7,8 @@ import dev.tern.api.spi.Output;
  * A place in the directory's log. A log that holds it holds every claim that came before it.
  *
  * @param round the {@link DirectoryCheck} under which it was written. A log goes back only between
- *     rounds, so no two histories share a position.
- * @param claims how many claims that round had taken
+ *     rounds.
+ * @param claims rises with each claim that the round takes, and leaps with each leader
  */
 public record ClaimPosition(long round, long claims) {
   public static final ClaimPosition NONE = new ClaimPosition(0, 0);

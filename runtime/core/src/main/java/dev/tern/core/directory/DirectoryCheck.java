@@ -36,6 +36,9 @@ public record DirectoryCheck(
   /** A shard whose last claim is from an older round gives its names again. */
   private static final int MOST_ROUNDS = 64;
 
+  private static final int BITS_OF_CLAIMS = 36;
+  private static final long MOST_TERMS = 1L << (Long.SIZE - 2 - BITS_OF_CLAIMS);
+
   /**
    * @param parts shards and {@link #TOPOLOGY}; never changed
    */
@@ -128,6 +131,17 @@ public record DirectoryCheck(
     BitSet parts = new BitSet();
     parts.set(TOPOLOGY);
     return new DirectoryCheck(position, earlier, List.of(new Awaited(ANY_REGION, parts)), vouched);
+  }
+
+  /**
+   * A deposed leader's log may end in claims that were never committed, and a cold start may go on
+   * from it. So each term counts its claims from above those of the last.
+   */
+  DirectoryCheck inTerm(long term) {
+    long first = Math.min(term, MOST_TERMS) << BITS_OF_CLAIMS;
+    return first > position.claims()
+        ? new DirectoryCheck(new ClaimPosition(round(), first), earlier, awaited, vouched)
+        : this;
   }
 
   DirectoryCheck afterClaim() {

@@ -45,6 +45,11 @@ public record DirectoryState(Rows rows) {
     rows.put(afterLoss && rows.topology().regions().isEmpty() ? next.awaitingAnyRegion() : next);
   }
 
+  /** Comes before the changes of each entry. Within a round, terms must not fall. */
+  public void enterTerm(long term) {
+    rows.put(rows.check().inTerm(term));
+  }
+
   public Claim claim(ActorId actor, int region) {
     if (!rows.check().grants(region, actor.shard())) {
       return new Claim(rows.location(actor), ClaimPosition.NONE);

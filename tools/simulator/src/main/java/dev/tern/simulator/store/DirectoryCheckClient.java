@@ -46,6 +46,15 @@ record DirectoryCheckClient(StoreCluster cluster, String region, Loop loop, Dire
             .filter(it -> !check.holds(it.getValue().position()))
             .map(it -> new CheckAnswer.Name(it.getKey(), it.getValue().location()))
             .toList();
+    cluster.world.trace(
+        () ->
+            region
+                + " gives "
+                + missing.size()
+                + " names to "
+                + check.position()
+                + ", after "
+                + check.earlier());
     directory.answer(
         new CheckAnswer.Names(check.round(), missing),
         result -> {

@@ -87,7 +87,7 @@ final class NameClaimer {
   }
 
   private void create(ActorId actor, String region, Claim claim) {
-    world.trace(() -> region + " is granted " + actor);
+    world.trace(() -> region + " is granted " + actor + " at " + claim.position());
     if (owners.putIfAbsent(actor, region) instanceof String first && !first.equals(region)) {
       throw new Violation(
           "OneOwner", "%s was granted to %s, and then to %s".formatted(actor, first, region));

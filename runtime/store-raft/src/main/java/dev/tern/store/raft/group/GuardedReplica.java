@@ -52,6 +52,10 @@ final class GuardedReplica implements Replica, ReplicaRun.Owner {
   /** A founder's disk is a first one only until it has held an entry. */
   private boolean mayFound;
 
+  /** Whether the last run may have, or the process before this one. */
+  private boolean mayHaveVoted = true;
+
+  private long lastVoteMs;
   private long reopenMs;
   private boolean stopping;
   private long stopByMs;
@@ -88,7 +92,8 @@ final class GuardedReplica implements Replica, ReplicaRun.Owner {
     }
     if (run == null && !policy.halted() && lastRunClosed.isDone() && context.nowMs() >= reopenMs) {
       reopenMs = context.nowMs() + REOPEN_GAP_MS;
-      run = new ReplicaRun(jraftId, context, this, guarded);
+      lastVoteMs = mayHaveVoted ? context.nowMs() : lastVoteMs;
+      run = new ReplicaRun(jraftId, context, this, guarded, lastVoteMs);
       run.open(opener, policy.doubt(), mayFound);
     }
     if (run != null) {
@@ -256,6 +261,7 @@ final class GuardedReplica implements Replica, ReplicaRun.Owner {
       lastRoster = run.roster().isKnown() ? run.roster() : lastRoster;
       mayFound &=
           !(run.disk() instanceof ReplicaStorage disk) || disk.end().equals(LogPosition.NONE);
+      mayHaveVoted = run.mayHaveVoted();
       lastRunClosed = run.close(planned);
       run = null;
       changed();

@@ -70,10 +70,14 @@ final class RejoinProtocol {
   private boolean reachedMark;
   private volatile String waitingFor = "asking the other members for the term";
 
+  /**
+   * @param lastVoteMs no earlier run has voted since
+   */
   RejoinProtocol(
       ReplicaContext context,
       ReplicaStorage disk,
       boolean mayFound,
+      long lastVoteMs,
       Supplier<ReplicaStatus> own,
       Consumer<RejoinDecision.Admit> onAdmit,
       Runnable onOutdated,
@@ -96,7 +100,7 @@ final class RejoinProtocol {
     mending = new LogRepair(context, disk, poll);
     contacts.addAll(settings.contacts());
     contacts.addAll(disk.roster().everyone());
-    votesExpireMs = context.nowMs() + RaftRpcClient.VOTE_LIFETIME_MS;
+    votesExpireMs = lastVoteMs + RaftRpcClient.VOTE_LIFETIME_MS;
     listenUntilMs = context.nowMs() + context.timeoutMs();
     coldListenUntilMs = context.nowMs() + GroupSettings.COLD_LISTEN_MS;
     resumeFromMs = context.nowMs() + 2L * context.tickMs();
@@ -356,7 +360,7 @@ final class RejoinProtocol {
    * they went back.
    */
   private RejoinDecision.Admit noteColdStart(RejoinDecision.Admit verdict, boolean wasWarm) {
-    if (wasWarm || verdict.roster().meetsEveryMajority(poll::isWarm)) {
+    if (wasWarm || (verdict.roster().meetsEveryMajority(poll::isWarm) && !goesPastALoss(verdict))) {
       if (admitted == null) {
         context.coldStart().settle();
       }

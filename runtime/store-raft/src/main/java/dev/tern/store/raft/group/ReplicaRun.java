@@ -47,6 +47,7 @@ final class ReplicaRun {
   private final ReplicaContext context;
   private final Owner owner;
   private final boolean guarded;
+  private final long lastVoteMs;
 
   /** Whatever opens or closes, one step after another, in the background. */
   private CompletableFuture<Void> steps = CompletableFuture.completedFuture(null);
@@ -61,7 +62,9 @@ final class ReplicaRun {
   private boolean forgettingDamage;
   private boolean closed;
 
-  ReplicaRun(String jraftId, ReplicaContext context, Owner owner, boolean guarded) {
+  ReplicaRun(
+      String jraftId, ReplicaContext context, Owner owner, boolean guarded, long lastVoteMs) {
+    this.lastVoteMs = lastVoteMs;
     this.jraftId = jraftId;
     this.context = context;
     this.owner = owner;
@@ -94,7 +97,15 @@ final class ReplicaRun {
     Runnable onOld = () -> markOld(mark);
     RejoinProtocol admission =
         new RejoinProtocol(
-            context, disk, mayFound, own, this::admit, this::outdate, onOld, this::fail);
+            context,
+            disk,
+            mayFound,
+            lastVoteMs,
+            own,
+            this::admit,
+            this::outdate,
+            onOld,
+            this::fail);
     opened = new Opened(disk, admission);
     if (guarded) {
       admission.tick(false);
@@ -177,6 +188,10 @@ final class ReplicaRun {
 
   @Nullable AdmittedReplica member() {
     return member;
+  }
+
+  boolean mayHaveVoted() {
+    return starting != null;
   }
 
   boolean hasOpened() {

@@ -33,6 +33,11 @@ final class DirectoryRows implements DirectoryState.Rows {
   /** Only for logs of disk format 5: the cluster has had several regions since before any loss. */
   private static final byte[] SHARED_KEY = {'r'};
 
+  /**
+   * Is there from the first cold start under disk format 8, and logs before that replay without.
+   */
+  private static final byte[] COUNTS_TERMS_KEY = {'m'};
+
   private final Tables tables;
   private final Tables.Writer writer;
 
@@ -111,6 +116,14 @@ final class DirectoryRows implements DirectoryState.Rows {
   /** True only the first time that it is asked for an entry. */
   boolean isFirstClaim() {
     return claims++ == 0;
+  }
+
+  boolean countsTerms() {
+    return read(it -> systemRow(it, COUNTS_TERMS_KEY, Input::readBoolean, false));
+  }
+
+  void countTerms() {
+    write(Store.SYSTEM_SHARD, COUNTS_TERMS_KEY, out -> out.writeBoolean(true));
   }
 
   boolean isShared() {

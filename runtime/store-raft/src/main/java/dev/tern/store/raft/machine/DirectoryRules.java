@@ -62,6 +62,9 @@ public record DirectoryRules() implements GroupRules {
     Output answer = new Output();
     DirectoryRows rows = new DirectoryRows(tables, writer);
     try {
+      if (rows.countsTerms()) {
+        new DirectoryState(rows).enterTerm(RejoinGuard.sinceJump(term));
+      }
       while (entry.remaining() > 0) {
         apply(term, entry, rows, answer);
       }
@@ -96,7 +99,10 @@ public record DirectoryRules() implements GroupRules {
       }
       case SPREAD -> rows.raiseSpreadIndex(entry.readVarLong());
       case OLD_COLD_START -> state.coldStart(entry.readLong(), false);
-      case COLD_START -> state.coldStart(entry.readLong(), RejoinGuard.jumpsBefore(term) > 0);
+      case COLD_START -> {
+        state.coldStart(entry.readLong(), RejoinGuard.jumpsBefore(term) > 0);
+        rows.countTerms();
+      }
       case CHECK_ANSWER -> state.take(CheckAnswer.read(entry)).write(answer);
     }
   }

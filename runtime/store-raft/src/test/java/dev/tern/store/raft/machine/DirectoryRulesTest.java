@@ -14,6 +14,7 @@ import dev.tern.store.raft.table.BlockCache;
 import dev.tern.store.raft.table.BufferedTables;
 import dev.tern.store.raft.table.Compaction;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -134,6 +135,21 @@ class DirectoryRulesTest {
     assertThat(claimAna(8)).isEqualTo(new Claim(new Location(2, 1), new ClaimPosition(ROUND, 1)));
   }
 
+  /** G161. Meanwhile the next leader, which lacked those entries, granted a name. */
+  @Test
+  void theClaimsThatADeposedLeaderNeverCommittedDoNotPassForThoseOfTheNext() throws IOException {
+    byte[] coldStart = new DirectoryRules().coldStart(ROUND);
+    machine.apply(1, 1, new Input(coldStart));
+    ClaimPosition granted = claimAna(2, 2).position();
+    close();
+    folder = Files.createDirectory(folder.resolve("deposed"));
+    open();
+    machine.apply(1, 1, new Input(coldStart));
+    claimAna(2, 1);
+
+    assertThat(claimAna(3, 1).position()).matches(it -> it.precedes(granted));
+  }
+
   private void answer(long index, CheckAnswer answer) throws IOException {
     Output entry = new Output();
     DirectoryRequests.addAnswer(entry, answer);
@@ -141,9 +157,13 @@ class DirectoryRulesTest {
   }
 
   private Claim claimAna(long index) throws IOException {
+    return claimAna(index, TERM_AFTER_LOSS);
+  }
+
+  private Claim claimAna(long index, long term) throws IOException {
     Output entry = new Output();
     DirectoryRequests.addClaim(entry, ANA, 2);
-    return Claim.read(new Input(machine.apply(index, TERM_AFTER_LOSS, new Input(entry.toBytes()))));
+    return Claim.read(new Input(machine.apply(index, term, new Input(entry.toBytes()))));
   }
 
   /** The region that has the name once the second has claimed it, in a log of disk format 5. */

@@ -49,6 +49,11 @@ public record RejoinGuard(Address self, GroupMembers founders) {
     return term / TERMS_BETWEEN_LOSSES;
   }
 
+  /** How many terms have begun since the last jump. */
+  public static long sinceJump(long term) {
+    return term % TERMS_BETWEEN_LOSSES;
+  }
+
   /** How many losses the group had accepted under disk formats up to 5. It no longer rises. */
   public static long lossesBefore(long term) {
     return term % TERMS_A_JUMP / TERMS_BETWEEN_LOSSES;
@@ -101,8 +106,10 @@ public record RejoinGuard(Address self, GroupMembers founders) {
     for (ReplicaStatus answer : answers.values()) {
       term = Math.max(term, answer.term());
     }
-    if (roster.spansRegions()
-        && answers.values().stream().anyMatch(it -> it.beganAnewWithout(roster))) {
+    // Two lists of members that no log joins could each elect a leader.
+    boolean outsider = !everyone.contains(self) && !own.log().equals(LogPosition.NONE);
+    if (answers.values().stream()
+        .anyMatch(it -> it.beganAnew() && (outsider || !it.roster().everyone().equals(everyone)))) {
       return new RejoinDecision.Wait("the group is being rebuilt with other members: wait");
     }
     boolean led = isLed(answers, term);
@@ -216,7 +223,8 @@ public record RejoinGuard(Address self, GroupMembers founders) {
   private GroupMembers newestRoster(Map<Address, ReplicaStatus> answers) {
     return answers.values().stream()
         .filter(answer -> answer.roster().isKnown())
-        .max(Comparator.comparing(ReplicaStatus::log).thenComparing(ReplicaStatus::committed))
+        .max(
+            Comparator.comparing(ReplicaStatus::rosterAsOf).thenComparing(ReplicaStatus::committed))
         .map(ReplicaStatus::roster)
         .orElse(founders);
   }

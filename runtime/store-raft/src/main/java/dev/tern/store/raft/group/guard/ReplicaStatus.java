@@ -97,11 +97,14 @@ public record ReplicaStatus(
         joinedAt);
   }
 
-  /** Whether it was admitted to a group with no log, whose members are not these. */
-  boolean beganAnewWithout(GroupMembers members) {
-    return role != Role.RETURNING
-        && log.equals(LogPosition.NONE)
-        && !roster.everyone().equals(members.everyone());
+  /** Whether it was admitted to a directory of which no log was left, and has no entry yet. */
+  boolean beganAnew() {
+    return role != Role.RETURNING && log.equals(LogPosition.NONE) && roster.spansRegions();
+  }
+
+  /** How new its members are. Those who began anew come after every log from before that. */
+  LogPosition rosterAsOf() {
+    return beganAnew() ? new LogPosition(term, 0) : log;
   }
 
   private ReplicaStatus with(boolean emptied, List<Address> listed, LogPosition joinedAt) {
