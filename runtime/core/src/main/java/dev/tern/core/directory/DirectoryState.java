@@ -45,7 +45,7 @@ public record DirectoryState(Rows rows) {
     rows.put(afterLoss && rows.topology().regions().isEmpty() ? next.awaitingAnyRegion() : next);
   }
 
-  /** Comes before the changes of each entry. Within a round, terms must not fall. */
+  /** Comes before each change but a cold start. Within a round, terms must not fall. */
   public void enterTerm(long term) {
     rows.put(rows.check().inTerm(term));
   }
@@ -112,7 +112,7 @@ public record DirectoryState(Rows rows) {
       switch (answer) {
         case CheckAnswer.ShardChecked it -> rows.put(check.afterAnswer(it.region(), it.shard()));
         case CheckAnswer.Names it -> {
-          it.names().forEach(name -> raise(name.actor(), name.location()));
+          it.names().forEach(this::putBack);
           rows.put(check.afterClaim());
         }
         case CheckAnswer.KnownTopology it -> putBack(it);
@@ -120,6 +120,15 @@ public record DirectoryState(Rows rows) {
       }
     }
     return rows.check().position();
+  }
+
+  /**
+   * A rival claim is one that a deposed leader logged and never answered, for this actor exists.
+   */
+  private void putBack(CheckAnswer.Name name) {
+    if (raise(name.actor(), name.location()).rivals(name.location())) {
+      rows.put(name.actor(), name.location());
+    }
   }
 
   private void putBack(CheckAnswer.KnownTopology answer) {

@@ -15,7 +15,7 @@ import java.util.Map;
  * Has every region claim new names and old ones, as its shards would. No name may get two owners.
  */
 final class NameClaimer {
-  private static final int GAP_MS = 150;
+  private static final int GAP_MS = 80;
   private static final int MS_A_NAME = 400;
 
   private final StoreCluster cluster;

@@ -45,6 +45,7 @@ final class DirectoryRows implements DirectoryState.Rows {
   private @Nullable DirectoryCheck check;
 
   private boolean checkChanged;
+  private boolean countsTerms;
   private int regions = -1;
   private int claims;
 
@@ -119,7 +120,9 @@ final class DirectoryRows implements DirectoryState.Rows {
   }
 
   boolean countsTerms() {
-    return read(it -> systemRow(it, COUNTS_TERMS_KEY, Input::readBoolean, false));
+    countsTerms =
+        countsTerms || read(it -> systemRow(it, COUNTS_TERMS_KEY, Input::readBoolean, false));
+    return countsTerms;
   }
 
   void countTerms() {

@@ -62,9 +62,6 @@ public record DirectoryRules() implements GroupRules {
     Output answer = new Output();
     DirectoryRows rows = new DirectoryRows(tables, writer);
     try {
-      if (rows.countsTerms()) {
-        new DirectoryState(rows).enterTerm(RejoinGuard.sinceJump(term));
-      }
       while (entry.remaining() > 0) {
         apply(term, entry, rows, answer);
       }
@@ -77,7 +74,12 @@ public record DirectoryRules() implements GroupRules {
 
   private static void apply(long term, Input entry, DirectoryRows rows, Output answer) {
     DirectoryState state = new DirectoryState(rows);
-    switch (entry.readEnum(KINDS)) {
+    Kind kind = entry.readEnum(KINDS);
+    // The round that a cold start ends has had no claim in this term.
+    if (kind != Kind.COLD_START && rows.countsTerms()) {
+      state.enterTerm(RejoinGuard.sinceJump(term));
+    }
+    switch (kind) {
       case CLAIM -> {
         state.claim(ActorId.read(entry), entry.readVarInt()).write(answer);
         answer.writeVarLong(rows.regions());

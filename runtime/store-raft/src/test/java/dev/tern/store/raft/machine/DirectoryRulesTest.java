@@ -8,6 +8,7 @@ import dev.tern.core.ActorId;
 import dev.tern.core.directory.CheckAnswer;
 import dev.tern.core.directory.Claim;
 import dev.tern.core.directory.ClaimPosition;
+import dev.tern.core.directory.DirectoryCheck;
 import dev.tern.core.directory.Location;
 import dev.tern.core.directory.Topology;
 import dev.tern.store.raft.table.BlockCache;
@@ -146,8 +147,22 @@ class DirectoryRulesTest {
     open();
     machine.apply(1, 1, new Input(coldStart));
     claimAna(2, 1);
+    claimAna(3, 1);
+    machine.apply(4, 3, new Input(new DirectoryRules().coldStart(ROUND + 1)));
 
-    assertThat(claimAna(3, 1).position()).matches(it -> it.precedes(granted));
+    Output check = new Output();
+    machine.answer(new Input(DirectoryRequests.check()), check);
+    assertThat(DirectoryCheck.read(new Input(check.toBytes())).holds(granted)).isFalse();
+  }
+
+  @Test
+  void norDoTheyKeepANameFromTheRegionThatGivesItBack() throws IOException {
+    claimAna(1, 1);
+    machine.apply(2, 1, new Input(new DirectoryRules().coldStart(ROUND)));
+    Location owner = new Location(3, 1);
+    answer(3, new CheckAnswer.Names(ROUND, List.of(new CheckAnswer.Name(ANA, owner))));
+
+    assertThat(claimAna(4, 1).location()).isEqualTo(owner);
   }
 
   private void answer(long index, CheckAnswer answer) throws IOException {
