@@ -158,11 +158,12 @@ public final class DirectoryPlanner {
     if (newcomer.isPresent() && members.size() < size) {
       return with(members, newcomer.get());
     }
+    // One that runs sees its removal, and need not keep its replica for an operator.
     Address spare =
         members.stream()
             .max(
                 byCrowding(members)
-                    .thenComparing(it -> !isUsable(it))
+                    .thenComparing(this::isUsable)
                     .thenComparing(Address::toString))
             .orElseThrow();
     List<Address> rest = RegionPlanner.without(members, spare);
