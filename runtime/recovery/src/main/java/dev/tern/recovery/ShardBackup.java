@@ -13,6 +13,7 @@ import dev.tern.core.data.ActorRow;
 import dev.tern.core.data.Erasure;
 import dev.tern.core.directory.Location;
 import dev.tern.core.directory.Topology;
+import dev.tern.core.effects.OwedEffects;
 import dev.tern.core.host.RemainsSearch;
 import dev.tern.core.link.ShardMessage;
 import dev.tern.core.ownership.OwnershipHeader;
@@ -24,6 +25,7 @@ import dev.tern.core.shard.ExpiryTerms;
 import dev.tern.core.shard.ShardMeta;
 import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.shard.StoredOutcome;
+import dev.tern.core.shard.TaskPartner;
 import dev.tern.core.state.LiveState;
 import dev.tern.core.state.StoredState;
 import dev.tern.core.store.Store;
@@ -170,7 +172,8 @@ final class ShardBackup {
         || (whole && Arrays.equals(row.key(), StoreKeys.image(StoreKeys.Role.COPY, actor)))) {
       return LiveState.isIn(row.value());
     }
-    return row.key()[0] != StoreKeys.memories()[0] || RemainsSearch.holdsResult(row.value());
+    boolean isOutcome = row.key()[0] == StoreKeys.memories()[0] || StoreKeys.isTrade(row.key());
+    return !isOutcome || RemainsSearch.holdsResult(row.value());
   }
 
   /** It changes with each step of an erasure in the shard. */
@@ -193,6 +196,23 @@ final class ShardBackup {
 
   boolean hasUnfinishedTasks() {
     return under(StoreKeys.outboxes()).anyMatch(it -> StoreKeys.isTaskMark(it.key()));
+  }
+
+  Stream<TaskMark> unfinishedTasks(ActorId actor) {
+    return unfinishedTasks(rows, actor);
+  }
+
+  /** Those that follow the actor, and those that began at its copy here. */
+  static Stream<TaskMark> unfinishedTasks(NavigableMap<byte[], byte[]> rows, ActorId actor) {
+    return Stream.of(StoreKeys.Role.HOME, StoreKeys.Role.TASKS)
+        .map(role -> StoreKeys.outbox(role, actor))
+        .flatMap(prefix -> entries(rows.subMap(prefix, StoreKeys.beyond(prefix))))
+        .filter(it -> StoreKeys.isTaskMark(it.key()))
+        .map(it -> TaskMark.of(it.value()));
+  }
+
+  OwedEffects owedBy(ActorId held) {
+    return OwnershipHeader.owedIn(image(held).header());
   }
 
   boolean anyHasAffairs() {
@@ -261,11 +281,22 @@ final class ShardBackup {
   }
 
   Stream<Store.Entry> tradeRecords() {
-    return under(StoreKeys.trades());
+    return under(StoreKeys.trades()).filter(it -> !StoreKeys.isTaskPartner(it.key()));
   }
 
   Stream<Store.Entry> tradeRecords(ActorId actor) {
+    return records(actor).filter(it -> !StoreKeys.isTaskPartner(it.key()));
+  }
+
+  /** Those of its trades, and of its partners in tasks. */
+  Stream<Store.Entry> records(ActorId actor) {
     return under(StoreKeys.trades(actor));
+  }
+
+  Stream<TaskPartner> taskPartners() {
+    return under(StoreKeys.trades())
+        .filter(it -> StoreKeys.isTaskPartner(it.key()))
+        .map(TaskPartner::read);
   }
 
   StoredTrades trades(ActorId held) {

@@ -7,6 +7,7 @@ import dev.tern.core.copy.StoppedCopy;
 import dev.tern.core.data.Erasure;
 import dev.tern.core.directory.Location;
 import dev.tern.core.directory.Topology;
+import dev.tern.core.effects.OwedEffects;
 import dev.tern.core.link.ShardMessage;
 import dev.tern.core.ownership.OwnershipHeader;
 import dev.tern.core.recovery.LocationReport;
@@ -162,6 +163,7 @@ final class ShardRestore {
       boolean beforeAny =
           givenUp.stream().noneMatch(it -> it.predates(reading.manifest().topology()));
       reading.snapshot().tradeRecords().forEach(beforeAny ? trades::addOfEveryBranch : trades::add);
+      reading.snapshot().taskPartners().forEach(trades.tasks()::add);
     }
     if (givenUp.isEmpty()) {
       return completedFuture(null);
@@ -209,11 +211,28 @@ final class ShardRestore {
   CompletableFuture<Restore.Tally> carryOut(TradeLedger trades, Erasures erasures) {
     return plan(trades, erasures)
         .thenRun(() -> trades.reportDoubts(shard, missedTrades, progress))
+        .thenRun(() -> report(trades.tasks()))
         .thenCompose(_ -> ShardSweep.together(survivors, this::installActors))
         .thenCompose(_ -> ShardSweep.together(survivors, this::installTraders))
         .thenCompose(_ -> ShardSweep.together(survivors, this::settleCopies))
         .thenCompose(_ -> ShardSweep.together(survivors, this::installPointers))
         .thenApply(_ -> tally);
+  }
+
+  /**
+   * A survivor's first generations go unreported, as does an actor that only a lost region knew.
+   */
+  private void report(TornTasks tasks) {
+    for (ActorId actor : tasks.partnersIn(shard)) {
+      boolean goesBack =
+          dossiers.get(actor) instanceof Dossier known
+              ? RestoreDecision.of(topology, known.living, known.past)
+                  instanceof RestoreDecision.Stranded
+              : !tasks.isKeptBySurvivor(actor);
+      if (goesBack) {
+        tasks.report(actor).forEach(progress);
+      }
+    }
   }
 
   /** In place of {@link #carryOut}: names the actors that it would leave without some parts. */
@@ -321,23 +340,15 @@ final class ShardRestore {
         publish(actor, dossier, at);
       }
       case RestoreDecision.Stranded(Location lastKnown)
-          when erasureAfter(actor, dossier, erasures) instanceof Erasure erasure -> {
-        Location at = lastKnown.restoredIn(heir.region.id(), topology.era());
-        byte[] header =
-            new OwnershipHeader(OwnershipHeader.Standing.MOVING, at).bare(erasure.version());
-        record(erasure);
-        heir.actors.add(
-            new ShardMessage.Handover(
-                actor, 0, header, LiveState.deletedState(), List.of(), List.of()));
-        progress.accept(Erasures.report(actor));
-        publish(actor, dossier, at);
-      }
+          when erasureAfter(actor, dossier, erasures) instanceof Erasure erasure ->
+          leaveMark(
+              erasure, dossier, lastKnown.restoredIn(heir.region.id(), topology.era()), trades);
       case RestoreDecision.Stranded(Location lastKnown)
           when dossier.saved instanceof BackedUpState saved -> {
         Witness home = homeFor(saved);
         Location at = lastKnown.restoredIn(home.region.id(), topology.era());
         saved.snapshot().outcomes(saved.sighting(), at.era()).forEach(home.memories::add);
-        saved.snapshot().tradeRecords(actor).forEach(home.memories::add);
+        saved.snapshot().records(actor).forEach(home.memories::add);
         revive(saved, home, at, trades);
         home.copies.addAll(copiesToSettle(dossier));
         tally = tally.plus(new Restore.Tally(1, 0, 0));
@@ -371,6 +382,28 @@ final class ShardRestore {
             ? saved.snapshot().erasuresOf(actor)
             : Set.of();
     return erasures.after(actor, recorded).orElse(null);
+  }
+
+  private void leaveMark(Erasure erasure, Dossier dossier, Location at, TradeLedger trades) {
+    ActorId actor = erasure.actor();
+    ShardBackup from = dossier.saved instanceof BackedUpState it ? it.snapshot() : null;
+    OwedEffects owed =
+        (from == null ? OwedEffects.NONE : from.owedBy(actor))
+            .plus(
+                trades.inOrder(actor).stream()
+                    .filter(it -> trades.isAwaitedFrom(actor, it))
+                    .toList())
+            .toOthersThan(actor);
+    byte[] header =
+        new OwnershipHeader(OwnershipHeader.Standing.MOVING, at).bare(erasure.version(), owed);
+    record(erasure);
+    heir.actors.add(
+        new ShardMessage.Handover(
+            actor, 0, header, LiveState.deletedState(), List.of(), List.of()));
+    Erasures.report(actor, from == null ? Stream.empty() : from.unfinishedTasks(actor))
+        .forEach(progress);
+    // In a new cluster, any region may have got the id that a minted key names.
+    survivors.forEach(it -> it.pointers.add(new ShardMessage.Moved(actor, at)));
   }
 
   private void revive(BackedUpState saved, Witness home, Location at, TradeLedger trades) {

@@ -6,10 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.CallId;
-import dev.tern.core.schema.Catalog;
 import dev.tern.core.shard.HostStats;
 import dev.tern.core.shard.TaskKeyStamp;
-import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.economy.CoinJarRef;
 import dev.tern.testkit.economy.CoinJarType;
 import dev.tern.testkit.trades.Merchant;
@@ -35,11 +33,7 @@ final class SurvivingTaskTest {
 
   @BeforeEach
   void placeJars() {
-    drill.cluster.deployUnchecked(
-        new Catalog(List.of(CoinJarType.INSTANCE, MerchantType.INSTANCE)));
-    drill.cluster.nodes().forEach(SimNode::crash);
-    drill.cluster.nodes().forEach(SimNode::start);
-    drill.world.runForMs(10_000);
+    drill.deploy(CoinJarType.INSTANCE, MerchantType.INSTANCE);
     drill.call("east", CoinJarRef.Requests.note("ana", 0).withMoveHere());
     drill.call("south", CoinJarRef.Requests.note("bo", 0).withMoveHere());
     drill.call("south", CoinJarRef.Requests.note("cy", 0).withMoveHere());
@@ -186,6 +180,29 @@ final class SurvivingTaskTest {
     assertThat(tags("ana")).containsExactly(-1);
     assertThat(tags("bo")).isEmpty();
     assertThat(drill.cluster.count(HostStats.Event.TASK_STUCK)).isZero();
+    assertThat(halfUndone()).singleElement().asString().contains("'ana' and 'bo'");
+  }
+
+  /** Cy's record must leave the south with cy. Nobody else knows of dee, nor of her task. */
+  @Test
+  void theRestoreNamesATaskOfALostActorAnHourLaterButNoneFromBeforeTheBackup() {
+    drill.call("east", PAY_BO);
+    drill.world.runForMs(20_000);
+    BackupFolder backup = drill.backUp(folder);
+    drill.call("south", CoinJarRef.Requests.pay("dee", 2, "dee", "cy"));
+    drill.world.runForMs(3_600_000);
+    drill.call("west", CoinJarRef.Requests.note("cy", 0).withMoveHere());
+    drill.call("west", CoinJarRef.Requests.pay("eve", 3, "eve", "ana"));
+    drill.world.runForMs(2000);
+    drill.region("south").destroy();
+
+    restore(backup);
+
+    assertThat(halfUndone()).singleElement().asString().contains("'cy' and 'dee'");
+  }
+
+  private List<String> halfUndone() {
+    return drill.restoreProgress.stream().filter(it -> it.contains("half undone")).toList();
   }
 
   private void restore(BackupFolder backup) {

@@ -23,7 +23,7 @@ public record VersionGaps(List<Gap> gaps) {
 
   /** The gaps once an actor that was saved at one version has been saved at another. */
   public VersionGaps afterSave(long from, long to) {
-    if (to - from <= 16 * MOST_OF_A_SAVE) {
+    if (to - from <= 2 * MOST_OF_A_SAVE) {
       return this;
     }
     List<Gap> more = new ArrayList<>(gaps);

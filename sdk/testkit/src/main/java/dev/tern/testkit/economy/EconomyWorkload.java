@@ -32,7 +32,9 @@ public final class EconomyWorkload {
           CoinJarType.INSTANCE,
           NoticeBoardType.INSTANCE,
           StrongboxType.INSTANCE,
-          LandRegistryType.INSTANCE);
+          LandRegistryType.INSTANCE,
+          ScorecardType.INSTANCE,
+          SharedScorecardType.INSTANCE);
 
   /** A task whose caller has gone may pause for 30 s, more than once. */
   private static final long PATIENCE_MS = 150_000;

@@ -45,6 +45,10 @@ final class CoinTransfers {
     running = on;
   }
 
+  boolean isRunning() {
+    return running;
+  }
+
   /** The tags of the transfers that have been confirmed so far. */
   Set<Integer> confirmed() {
     return new TreeSet<>(confirmed);
