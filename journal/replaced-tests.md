@@ -61,8 +61,8 @@ All have since been made strict again. K7's and D110's cases are marked as expec
 | D200 | **no** | State behind an interface or reflection still passes. Refuse a class from another jar whose code cannot be followed, unless it is marked. |
 | KN5, for one region | **no** | The loss cannot be avoided, but its silence can. The page names the fix: callees keep a record for a week, as traders do. |
 | KN4 | yes | `promote --stopped` reads a promoted guest's disks too. What no disk that is left knows to be committed is lost. |
-| G60, G61, G110 | yes, now | A region that was left alone and is joined again had no guard. [It has one](remedies.md#a-region-that-was-left-alone). |
-| KN10 | yes, now | Only founders were told who replaced them. Every retired member is. |
+| G60, G61, G110 | yes | A region that was left alone and is joined again now [has a guard](remedies.md#a-region-that-was-left-alone). |
+| KN10 | yes | Every retired member is now told who replaced it. |
 | WD11 | **no** | `tern erase` can succeed before the list has the key. Refuse it without the list's folder, unless the operator says so. |
 | M8 | **no,** for keys of `675720e5` | Those are applied again through another region. Put them in doubt for 15 minutes after that upgrade, as for X10. The bounds on memory are a true limit. |
 | K18, WD12 | yes | Promise 5 demands an answer that no disk holds, and a forgotten key has the bytes of a new one. |
