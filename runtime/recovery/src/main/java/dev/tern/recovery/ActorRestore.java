@@ -63,7 +63,7 @@ final class ActorRestore {
 
   CompletableFuture<Tally> run() {
     return findTrades()
-        .thenCompose(_ -> ShardSweep.run(envoy.loop(), "restore", this::restore, progress))
+        .thenCompose(_ -> ShardSweep.run(envoy, "restore", this::restore, progress))
         .thenCompose(_ -> envoy.amend(this::end))
         .thenApply(_ -> tally);
   }
@@ -84,7 +84,7 @@ final class ActorRestore {
     }
     progress.accept("Looking for trades of the last week that the backups lack.");
     return ShardSweep.run(
-            envoy.loop(),
+            envoy,
             "find the trades of",
             SHARDS_SEARCHED_AT_ONCE,
             shard ->
@@ -109,7 +109,7 @@ final class ActorRestore {
     }
     Set<String> losses = new TreeSet<>(trades.gaps().since(earliest));
     return ShardSweep.run(
-            envoy.loop(),
+            envoy,
             "check the trades of",
             shard ->
                 trades.of(shard).entrySet().stream()

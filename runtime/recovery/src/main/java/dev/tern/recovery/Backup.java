@@ -67,8 +67,7 @@ public final class Backup {
     return look()
         .thenCompose(
             topology ->
-                RetryPolicy.retry(
-                        envoy.loop(), "begin the backup", () -> callRoll(wantedIn(topology)))
+                RetryPolicy.retry(envoy, "begin the backup", () -> callRoll(wantedIn(topology)))
                     .thenCompose(present -> new Attempt(topology, present).run(triesLeft)));
   }
 
@@ -76,10 +75,10 @@ public final class Backup {
   private CompletableFuture<Topology> look() {
     return names.isEmpty()
         ? RetryPolicy.retry(
-            envoy.loop(),
+            envoy,
             "learn from the directory which regions there are (--region needs none)",
             envoy::latest)
-        : RetryPolicy.retry(envoy.loop(), "reach the cluster", envoy::look);
+        : RetryPolicy.retry(envoy, "reach the cluster", envoy::look);
   }
 
   private List<Topology.Region> wantedIn(Topology topology) {
@@ -170,9 +169,7 @@ public final class Backup {
               .thenCompose(_ -> look())
               .thenCompose(this::copy)
               .thenCompose(
-                  _ ->
-                      ShardSweep.run(
-                          envoy.loop(), "check", SHARDS_CHECKED_AT_ONCE, this::check, _ -> {}))
+                  _ -> ShardSweep.run(envoy, "check", SHARDS_CHECKED_AT_ONCE, this::check, _ -> {}))
               .thenCompose(_ -> cut.confirm())
               .thenApply(_ -> finish());
       // The views are kept until the manifest is written, since an erasure waits for them.
@@ -197,7 +194,7 @@ public final class Backup {
       reader.requireHeld();
       BackupWriter files = writer();
       progress.accept("Reading " + namesOf(regions) + " as of one cut");
-      return ShardSweep.run(envoy.loop(), "back up", shard -> copy(shard, files), progress);
+      return ShardSweep.run(envoy, "back up", shard -> copy(shard, files), progress);
     }
 
     private CompletableFuture<Void> copy(int shard, BackupWriter files) {

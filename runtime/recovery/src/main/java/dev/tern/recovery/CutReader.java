@@ -53,8 +53,7 @@ final class CutReader {
   private CompletableFuture<StoredShard> readOn(
       Topology.Region region, int shard, List<Store.Entry> rows) {
     byte[] from = rows.isEmpty() ? new byte[0] : StoreKeys.after(rows.getLast().key());
-    return RetryPolicy.retry(
-            envoy.loop(), "back up shard " + shard, () -> page(region, shard, from))
+    return RetryPolicy.retry(envoy, "back up shard " + shard, () -> page(region, shard, from))
         .thenCompose(
             read -> {
               rows.addAll(read.page().entries());

@@ -73,7 +73,7 @@ final class CutRestore {
   }
 
   CompletableFuture<Tally> run() {
-    return ShardSweep.run(envoy.loop(), "restore", this::load, progress)
+    return ShardSweep.run(envoy, "restore", this::load, progress)
         .thenCompose(_ -> envoy.replace(this::started))
         .thenCompose(this::awaitService)
         .thenApply(_ -> new Tally(manifest.actors(), 0, 0, true));
@@ -98,7 +98,7 @@ final class CutRestore {
         rows -> {
           var part = new RecoveryRequest.Load(manifest.id(), new StoredShard(stored.epoch(), rows));
           return RetryPolicy.retry(
-              envoy.loop(), "restore shard " + shard, () -> send(machines, shard, part));
+              envoy, "restore shard " + shard, () -> send(machines, shard, part));
         });
   }
 
@@ -182,7 +182,7 @@ final class CutRestore {
         .thenCompose(
             _ ->
                 ShardSweep.run(
-                    envoy.loop(),
+                    envoy,
                     "give the directory the names of",
                     SHARDS_ASKED_AT_ONCE,
                     shard ->

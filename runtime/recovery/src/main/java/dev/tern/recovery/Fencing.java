@@ -53,7 +53,7 @@ final class Fencing {
    * @param shun installs a topology in which no host heeds the region
    */
   CompletableFuture<Void> run(Supplier<CompletableFuture<Topology>> shun) {
-    return RetryPolicy.retry(envoy.loop(), "reach the other regions", this::reachEnough)
+    return RetryPolicy.retry(envoy, "reach the other regions", this::reachEnough)
         .thenCompose(
             reached ->
                 site.powerOff()
@@ -67,7 +67,7 @@ final class Fencing {
   private CompletableFuture<Boolean> bind(Topology.Region other, Topology topology) {
     RecoveryRequest bind = new RecoveryRequest.Bind(topology.version());
     return ShardSweep.run(
-            envoy.loop(),
+            envoy,
             "tell",
             SHARDS_AT_ONCE,
             shard -> envoy.ask(other, shard, bind).thenAccept(_ -> {}),

@@ -45,7 +45,7 @@ public record Leftovers(IntFunction<List<? extends LogSpans>> logs) {
   private CompletableFuture<Long> ship(
       RecoveryClient envoy, Topology.Region region, StandbyLink link, int group) {
     return RetryPolicy.retry(
-        envoy.loop(),
+        envoy,
         "give the standby what the disks hold",
         () -> {
           CompletableFuture<Result<Long>> ended = new CompletableFuture<>();

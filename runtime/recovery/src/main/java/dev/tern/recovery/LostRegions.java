@@ -146,10 +146,7 @@ public final class LostRegions {
 
   /** The directory may be waiting for a node of the very region that is to be replaced. */
   static CompletableFuture<Topology> latest(RecoveryClient envoy) {
-    return RetryPolicy.retry(
-        envoy.loop(),
-        "read the topology, for which 'tern status' may ask you to run 'tern gone' first,",
-        envoy::latest);
+    return RetryPolicy.retry(envoy, "read the topology", envoy::latest);
   }
 
   static Topology.Region member(Topology topology, String name) {

@@ -106,7 +106,7 @@ public final class Promotion {
     }
     Promotion rehearsal = new Promotion(envoy, null, sites, region);
     return RetryPolicy.retry(
-            envoy.loop(),
+            envoy,
             "reach the standby",
             () -> rehearsal.attempt(topology, StandbyTakeover::rehearse))
         .thenApply(_ -> true)
@@ -165,7 +165,7 @@ public final class Promotion {
           : completedFuture(false);
     }
     return RetryPolicy.retry(
-        envoy.loop(),
+        envoy,
         "reach " + site.name(),
         () -> envoy.reaches(site).thenApply(answers -> requireSite(answers, region, site)));
   }
@@ -186,7 +186,7 @@ public final class Promotion {
         .thenCompose(
             _ ->
                 RetryPolicy.retry(
-                    envoy.loop(), "reach the standby", () -> unlessReplaced(this::requireHosts)))
+                    envoy, "reach the standby", () -> unlessReplaced(this::requireHosts)))
         .thenCompose(_ -> unlessReplaced(it -> requireSilent(it, moving, consent)));
   }
 
@@ -337,7 +337,7 @@ public final class Promotion {
   }
 
   private CompletableFuture<Void> takeover(String what, Consumer<StandbyTakeover> step) {
-    return RetryPolicy.retry(envoy.loop(), what, () -> unlessReplaced(it -> attempt(it, step)));
+    return RetryPolicy.retry(envoy, what, () -> unlessReplaced(it -> attempt(it, step)));
   }
 
   private CompletableFuture<Void> attempt(Topology topology, Consumer<StandbyTakeover> step) {

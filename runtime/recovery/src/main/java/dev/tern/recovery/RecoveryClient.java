@@ -32,6 +32,7 @@ public final class RecoveryClient {
 
   private record Place(int region, int shard) {}
 
+  final WaitNotices waits;
   private final Loop loop;
   private final Network network;
   private final List<Address> entrances;
@@ -44,10 +45,18 @@ public final class RecoveryClient {
   private long lastTicket;
   private int nextSeed;
 
+  /** One that waits in silence. */
+  public RecoveryClient(Loop loop, Network network, List<Address> entrances) {
+    this(loop, network, entrances, _ -> {});
+  }
+
   /**
    * @param entrances hosts of a region that runs, through which the others are found
+   * @param onWait is told what a command waits for, as soon as it does
    */
-  public RecoveryClient(Loop loop, Network network, List<Address> entrances) {
+  public RecoveryClient(
+      Loop loop, Network network, List<Address> entrances, Consumer<String> onWait) {
+    waits = new WaitNotices(loop, onWait);
     this.loop = loop;
     this.network = network;
     this.entrances = List.copyOf(entrances);
@@ -99,7 +108,7 @@ public final class RecoveryClient {
   /** The same, of any of its parts. The change gives the next version, or the one that stands. */
   CompletableFuture<Topology> replace(UnaryOperator<Topology> change) {
     return RetryPolicy.retry(
-        loop,
+        this,
         "change the topology",
         () ->
             look()

@@ -12,24 +12,28 @@ final class RetryPolicy {
   private static final int PAUSE_MS = 250;
   private static final int GIVE_UP_S = 60;
 
+  /** A shard that changes hosts is back sooner, and is not worth a word. */
+  private static final int QUIET_MS = 1000;
+
   private RetryPolicy() {}
 
   /**
    * @param goal completes the sentence "Could not ..."
    */
   static <T> CompletableFuture<T> retry(
-      Loop loop, String goal, Supplier<CompletableFuture<T>> step) {
+      RecoveryClient envoy, String goal, Supplier<CompletableFuture<T>> step) {
     CompletableFuture<T> outcome = new CompletableFuture<>();
-    attempt(loop, goal, step, loop.millis() + 1000 * GIVE_UP_S, outcome);
+    attempt(envoy, goal, step, envoy.loop().millis(), outcome);
     return outcome;
   }
 
   private static <T> void attempt(
-      Loop loop,
+      RecoveryClient envoy,
       String goal,
       Supplier<CompletableFuture<T>> step,
-      long untilMs,
+      long sinceMs,
       CompletableFuture<T> outcome) {
+    Loop loop = envoy.loop();
     var _ =
         completedFuture(step)
             .thenCompose(Supplier::get)
@@ -41,8 +45,13 @@ final class RetryPolicy {
                     outcome.complete(value);
                   } else if (!(failure instanceof TransientFailure)) {
                     outcome.completeExceptionally(failure);
-                  } else if (loop.millis() < untilMs) {
-                    loop.scheduleMs(PAUSE_MS, () -> attempt(loop, goal, step, untilMs, outcome));
+                  } else if (loop.millis() - sinceMs < 1000 * GIVE_UP_S) {
+                    if (loop.millis() - sinceMs >= QUIET_MS) {
+                      envoy.waits.tell(
+                          "Waiting up to %d s to %s".formatted(GIVE_UP_S, goal),
+                          String.valueOf(failure.getMessage()));
+                    }
+                    loop.scheduleMs(PAUSE_MS, () -> attempt(envoy, goal, step, sinceMs, outcome));
                   } else {
                     outcome.completeExceptionally(
                         new RecoveryFailed(

@@ -30,7 +30,7 @@ final class RollCall {
     RollCall call = new RollCall(envoy, region);
     call.watch();
     var _ =
-        ShardSweep.run(envoy.loop(), "reach", AT_ONCE, call::ask, _ -> {})
+        ShardSweep.run(envoy, "reach", AT_ONCE, call::ask, _ -> {})
             .whenComplete((_, failure) -> call.present.complete(failure == null));
     return call.present;
   }

@@ -1,7 +1,6 @@
 package dev.tern.recovery;
 
 import dev.tern.core.Limits;
-import dev.tern.core.port.Loop;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -16,7 +15,7 @@ final class ShardSweep {
   private static final int AT_ONCE = 32;
   private static final int REPORT_EVERY = Limits.SHARDS / 8;
 
-  private final Loop loop;
+  private final RecoveryClient envoy;
   private final String verb;
   private final IntFunction<CompletableFuture<Void>> job;
   private final Consumer<String> progress;
@@ -25,8 +24,11 @@ final class ShardSweep {
   private int finished;
 
   private ShardSweep(
-      Loop loop, String verb, IntFunction<CompletableFuture<Void>> job, Consumer<String> progress) {
-    this.loop = loop;
+      RecoveryClient envoy,
+      String verb,
+      IntFunction<CompletableFuture<Void>> job,
+      Consumer<String> progress) {
+    this.envoy = envoy;
     this.verb = verb;
     this.job = job;
     this.progress = progress;
@@ -34,17 +36,20 @@ final class ShardSweep {
 
   /** A job that meets a setback is done again from its start. */
   static CompletableFuture<Void> run(
-      Loop loop, String verb, IntFunction<CompletableFuture<Void>> job, Consumer<String> progress) {
-    return run(loop, verb, AT_ONCE, job, progress);
+      RecoveryClient envoy,
+      String verb,
+      IntFunction<CompletableFuture<Void>> job,
+      Consumer<String> progress) {
+    return run(envoy, verb, AT_ONCE, job, progress);
   }
 
   static CompletableFuture<Void> run(
-      Loop loop,
+      RecoveryClient envoy,
       String verb,
       int atOnce,
       IntFunction<CompletableFuture<Void>> job,
       Consumer<String> progress) {
-    ShardSweep sweep = new ShardSweep(loop, verb, job, progress);
+    ShardSweep sweep = new ShardSweep(envoy, verb, job, progress);
     IntStream.range(0, atOnce).forEach(_ -> sweep.startNext());
     return sweep.outcome;
   }
@@ -63,7 +68,7 @@ final class ShardSweep {
     }
     int shard = started++;
     var _ =
-        RetryPolicy.retry(loop, verb + " shard " + shard, () -> job.apply(shard))
+        RetryPolicy.retry(envoy, verb + " shard " + shard, () -> job.apply(shard))
             .whenComplete((_, failure) -> ended(failure));
   }
 

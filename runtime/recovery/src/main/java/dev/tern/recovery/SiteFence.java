@@ -17,7 +17,7 @@ record SiteFence(
   private static final int LOOK_EVERY_MS = 500;
 
   CompletableFuture<Void> powerOff() {
-    return RetryPolicy.retry(envoy.loop(), "read the topology", envoy::latest)
+    return RetryPolicy.retry(envoy, "read the topology", envoy::latest)
         .thenCompose(latest -> overtaken.test(latest) ? completedFuture(null) : run());
   }
 

@@ -60,7 +60,7 @@ final class SiteGuard {
 
   private CompletableFuture<List<Region>> heardAfter(long deadlineMs) {
     boolean last = envoy.loop().millis() >= deadlineMs;
-    return RetryPolicy.retry(envoy.loop(), "ask the other regions whom they hear", this::heard)
+    return RetryPolicy.retry(envoy, "ask the other regions whom they hear", this::heard)
         .thenCompose(
             heard -> heard.isEmpty() || last ? completedFuture(heard) : askAgain(deadlineMs));
   }

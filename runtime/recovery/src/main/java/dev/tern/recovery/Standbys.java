@@ -89,7 +89,7 @@ public final class Standbys {
 
   /** The latest topology that a host has. */
   public static CompletableFuture<Topology> look(RecoveryClient envoy) {
-    return RetryPolicy.retry(envoy.loop(), "read the topology", envoy::look);
+    return RetryPolicy.retry(envoy, "read the topology", envoy::look);
   }
 
   /**
@@ -111,7 +111,7 @@ public final class Standbys {
                 seconds == 0
                     ? completedFuture(told)
                     : RetryPolicy.retry(
-                        envoy.loop(),
+                        envoy,
                         "have every shard heed the lease",
                         () -> envoy.latest().thenCompose(it -> bindLeases(envoy, it))));
   }
@@ -141,7 +141,7 @@ public final class Standbys {
       RecoveryClient envoy, Topology topology, Topology.Region region) {
     RecoveryRequest bind = new RecoveryRequest.Bind(topology.version(), true);
     return ShardSweep.run(
-        envoy.loop(),
+        envoy,
         "reach",
         SHARDS_AT_ONCE,
         shard -> envoy.ask(region, shard, bind).thenAccept(_ -> {}),

@@ -32,7 +32,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "gone",
     description = {
-      "Cut a silent store node's power, and have its groups stop waiting for it.",
+      "Cut the power of silent store nodes, and have their groups stop waiting for them.",
       "It runs fence.node_command of --config. In a local cluster it kills the node.",
       "If another disk of its group was put back to an earlier time, what only this node held is lost."
     },
@@ -45,8 +45,9 @@ final class GoneCommand implements Callable<Integer> {
 
   @Parameters(
       paramLabel = "NODE",
+      arity = "1..*",
       description = "REGION/HOST:PORT, as 'tern status' prints it. With --dir, its name will do.")
-  String node;
+  List<String> nodes;
 
   @Option(
       names = "--config",
@@ -75,12 +76,12 @@ final class GoneCommand implements Callable<Integer> {
           "Add --config FILE, whose fence.node_command cuts the node's power.");
     }
     NodeConfig settings = ConfigFile.read(config);
-    Address gone = parse(settings.region());
+    List<Address> gone = nodes.stream().map(it -> parse(it, settings.region())).toList();
     CommandFence fence = new CommandFence(settings.cluster(), settings.fence());
-    declare(through, gone.node(), () -> fence.cutPower(gone));
+    declare(through, gone, fence::cutPower);
   }
 
-  private Address parse(String usualRegion) {
+  private Address parse(String node, String usualRegion) {
     try {
       return ValueParsers.address(node, usualRegion);
     } catch (IllegalArgumentException e) {
@@ -93,23 +94,36 @@ final class GoneCommand implements Callable<Integer> {
         StatusCommand.nodeToAsk(cluster)
             .orElseThrow(
                 () -> new LocalClusterException("No node runs. Start those that are left."));
-    Address gone =
-        cluster.nodes().stream()
-            .filter(it -> it.name().equals(node))
-            .map(LocalNode::address)
-            .findFirst()
-            .orElseGet(() -> parse(cluster.regions().getFirst()));
-    Runnable fence = () -> cluster.faults().fence(gone.port());
-    declare(NodeHttp.in(cluster, through, Role.ADMIN), gone.node(), fence);
+    List<Address> gone = nodes.stream().map(it -> addressIn(cluster, it)).toList();
+    declare(
+        NodeHttp.in(cluster, through, Role.ADMIN), gone, it -> cluster.faults().fence(it.port()));
   }
 
-  /** No machine loses its power unless it is silent, and a group waits for it. */
-  private void declare(NodeHttp through, String address, Runnable fence)
+  private Address addressIn(LocalCluster cluster, String node) {
+    return cluster.nodes().stream()
+        .filter(it -> it.name().equals(node))
+        .map(LocalNode::address)
+        .findFirst()
+        .orElseGet(() -> parse(node, cluster.regions().getFirst()));
+  }
+
+  /**
+   * No machine loses its power unless it is silent, and a group waits for it. The word lapses after
+   * a minute, so it is given for all once the last has been fenced.
+   */
+  private void declare(NodeHttp through, List<Address> gone, Consumer<Address> fence)
       throws InterruptedException {
-    String path = "/v1/admin/replicas/gone?node=" + URLEncoder.encode(address, UTF_8);
+    tell(through, gone, "");
+    gone.forEach(fence);
+    tell(through, gone, "&fenced=true");
+  }
+
+  private void tell(NodeHttp through, List<Address> gone, String option)
+      throws InterruptedException {
     Consumer<String> say = command.commandLine().getOut()::println;
-    new AdminSteps(path, LIMIT, say).follow(List.of(through));
-    fence.run();
-    new AdminSteps(path + "&fenced=true", LIMIT, say).follow(List.of(through));
+    for (Address node : gone) {
+      String path = "/v1/admin/replicas/gone?node=" + URLEncoder.encode(node.node(), UTF_8);
+      new AdminSteps(path + option, LIMIT, say).follow(List.of(through));
+    }
   }
 }

@@ -50,6 +50,13 @@ public final class DirectoryCheckPoll {
     return problem;
   }
 
+  /** Why the directory failed a request, for an operator. */
+  public String explain(String reason) {
+    return reason.equals(DirectoryCheck.UNFINISHED) && latest.unfinished()
+        ? describe(latest)
+        : reason;
+  }
+
   void poll() {
     directory.check(
         result -> {

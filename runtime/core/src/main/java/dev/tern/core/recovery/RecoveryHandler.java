@@ -141,7 +141,7 @@ public final class RecoveryHandler {
                       case Result.Ok<Topology> it -> new RecoveryResponse.Outlook(it.value());
                       case Result.Failed<Topology> it ->
                           new RecoveryResponse.Trouble(
-                              "the directory does not answer (" + it.reason() + ")", false);
+                              host.cluster().directoryCheck().explain(it.reason()), false);
                     }));
   }
 

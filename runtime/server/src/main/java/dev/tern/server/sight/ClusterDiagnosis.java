@@ -232,12 +232,23 @@ final class ClusterDiagnosis {
                     groupsByNode.computeIfAbsent(node, _ -> new TreeSet<>()).add(replica.group()));
       }
     }
+    Map<String, List<String>> nodesByGroups = new TreeMap<>();
     groupsByNode.forEach(
         (node, groups) ->
+            nodesByGroups.computeIfAbsent(listed(groups), _ -> new ArrayList<>()).add(node));
+    nodesByGroups.forEach(
+        (groups, nodes) ->
             add(
                 CRITICAL,
-                "After a restart, %s in %s waits for %s, which may have updates that the others lack. Start it or, if it is dead, run: tern gone %s"
-                    .formatted(listed(groups), region, node, node),
+                "After a restart, %s in %s waits for %s, which may have updates that the others lack. %s, run: tern gone %s"
+                    .formatted(
+                        groups,
+                        region,
+                        String.join(" and ", nodes),
+                        nodes.size() == 1
+                            ? "Start it or, if it is dead"
+                            : "Start them or, if they are dead",
+                        String.join(" ", nodes)),
                 "TernStoreHasNoLeader"));
   }
 

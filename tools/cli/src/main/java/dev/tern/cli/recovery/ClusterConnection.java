@@ -92,7 +92,10 @@ final class ClusterConnection {
                     .withProxy(node.network().regionProxy())
                     .withTls(access.nodeTls()))) {
       Endpoint loop = transport.endpoint(0);
-      return loop.submit(() -> job.apply(loop, new RecoveryClient(loop, loop, node.seeds())))
+      return loop.submit(
+              () ->
+                  job.apply(
+                      loop, new RecoveryClient(loop, loop, node.seeds(), System.err::println)))
           .thenCompose(outcome -> outcome)
           .join();
     } catch (CompletionException e) {

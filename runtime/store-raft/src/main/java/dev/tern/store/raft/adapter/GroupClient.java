@@ -54,6 +54,14 @@ public final class GroupClient {
         .anyMatch(it -> it.port() == endpoint.port() && it.host().equals(endpoint.host()));
   }
 
+  /** Those of the {@link #knownMembers} that do not answer, or have not caught up. */
+  List<Address> absentMembers() {
+    return finder.contacts().stream()
+        .filter(it -> !it.serves() || it.suspect(loop.millis()))
+        .map(ReplicaLiveness::address)
+        .toList();
+  }
+
   /** See {@link LeaderFinder#mayBeOutgrown}. While an answer is read, the leader is who gave it. */
   public boolean mayBeOutgrown() {
     return finder.mayBeOutgrown();

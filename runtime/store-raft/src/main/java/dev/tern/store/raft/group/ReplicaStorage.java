@@ -331,11 +331,12 @@ final class ReplicaStorage {
 
   /**
    * For a replica that has caught up. Deletes what was set aside, unless the terms have jumped
-   * since. To hold its last known entry is not enough then, for damage may hide later ones.
+   * since. To hold its last known entry is not enough then, for damage may hide later ones. A
+   * directory that spans regions is given back by them whatever it lacks.
    */
   void forgetDamage() throws IOException {
     long groupTerm = term();
-    damage.forget(end -> !SetAsideFiles.mayBeLastCopy(end, groupTerm));
+    damage.forget(end -> roster().spansRegions() || !SetAsideFiles.mayBeLastCopy(end, groupTerm));
   }
 
   /**

@@ -161,10 +161,7 @@ public final class DirectoryPlanner {
     // One that runs sees its removal, and need not keep its replica for an operator.
     Address spare =
         members.stream()
-            .max(
-                byCrowding(members)
-                    .thenComparing(this::isUsable)
-                    .thenComparing(Address::toString))
+            .max(byCrowding(members).thenComparing(this::isUsable).thenComparing(Address::toString))
             .orElseThrow();
     List<Address> rest = RegionPlanner.without(members, spare);
     if (newcomer.isPresent() && inRegion(newcomer.get(), members) < inRegion(spare, rest)) {
