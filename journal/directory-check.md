@@ -13,6 +13,7 @@ But unlike a store's updates, nothing is lost: every name is still in some shard
 A log can go back only through a cold start, and the group records each with a random id. That begins a **round** (`DirectoryCheck`).
 
 - A claim's answer bears a `ClaimPosition`: the round, and how many claims it had taken. The shard stores it in the batch that creates the actor. The directory keeps where its last 64 rounds ended.
+  A position also [leaps with each term](bugs/G161-a-deposed-leaders-claims-outlived-a-cold-start.md).
 - A name belongs to one shard number. It is granted once that shard has answered in every region that is not gone, and every coordinator has given its topology.
 - A shard answers only once its own store is trusted. It drops its claims in flight, waits for a commit, and compares its position with the log. If that lacks it, or the shard has none, it first gives all its names.
 - Until the coordinators have answered, only a loss is installed. The newest topology is put back, and a region that only it has is awaited too.

@@ -61,8 +61,8 @@ All have since been made strict again. K7's and D110's cases are marked as expec
 | D200 | yes | Code is followed through interfaces, and a class whose code cannot be followed is refused unless it is marked. |
 | KN5, for one region | **no** | The loss cannot be avoided, but its silence can. The page names the fix: callees keep a record for a week, as traders do. |
 | KN4 | yes | `promote --stopped` reads a promoted guest's disks too. What no disk that is left knows to be committed is lost. |
-| G60, G61, G110 | **no** | A region that was left alone and is joined again has no guard. Remove `directory.spread` when the last other region leaves, once the configuration no longer lists it. |
-| KN10 | **no** | Only founders are told who replaced them. Tell every retired member. |
+| G60, G61, G110 | yes | A region that was left alone and is joined again now [has a guard](remedies.md#a-region-that-was-left-alone). |
+| KN10 | yes | Every retired member is now told who replaced it. |
 | WD11 | **no** | `tern erase` can succeed before the list has the key. Refuse it without the list's folder, unless the operator says so. |
 | M8 | yes | Keys that may be of `675720e5` are in doubt. The bounds on memory are a true limit. |
 | K18, WD12 | yes | Promise 5 demands an answer that no disk holds, and a forgotten key has the bytes of a new one. |

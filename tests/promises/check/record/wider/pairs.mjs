@@ -51,7 +51,7 @@ export const zone = {
   },
 };
 
-/** A region is down. The two other members of the directory restart in turn, and a backup is taken. */
+/** A region is down. Two other members of the directory restart in turn, and a backup is taken. */
 export const away = {
   scale: 0.15,
 

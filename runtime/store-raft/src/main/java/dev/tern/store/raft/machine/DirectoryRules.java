@@ -31,7 +31,8 @@ public record DirectoryRules() implements GroupRules {
         case FOLLOW -> validate(ActorId.read(entry), Location.read(entry));
         case TOPOLOGY -> Topology.read(entry);
         case SPREAD -> entry.readVarLong();
-        case COLD_START -> throw new Malformed("only a group's leader records a cold start");
+        case COLD_START, OLD_COLD_START ->
+            throw new Malformed("only a group's leader records a cold start");
         case CHECK_ANSWER -> {
           if (CheckAnswer.read(entry) instanceof CheckAnswer.Names it) {
             it.names().forEach(name -> validate(name.actor(), name.location()));
@@ -73,7 +74,12 @@ public record DirectoryRules() implements GroupRules {
 
   private static void apply(long term, Input entry, DirectoryRows rows, Output answer) {
     DirectoryState state = new DirectoryState(rows);
-    switch (entry.readEnum(KINDS)) {
+    Kind kind = entry.readEnum(KINDS);
+    // The round that a cold start ends has had no claim in this term.
+    if (kind != Kind.COLD_START && rows.countsTerms()) {
+      state.enterTerm(RejoinGuard.sinceJump(term));
+    }
+    switch (kind) {
       case CLAIM -> {
         state.claim(ActorId.read(entry), entry.readVarInt()).write(answer);
         answer.writeVarLong(rows.regions());
@@ -94,7 +100,11 @@ public record DirectoryRules() implements GroupRules {
         }
       }
       case SPREAD -> rows.raiseSpreadIndex(entry.readVarLong());
-      case COLD_START -> state.coldStart(entry.readLong());
+      case OLD_COLD_START -> state.coldStart(entry.readLong(), false);
+      case COLD_START -> {
+        state.coldStart(entry.readLong(), RejoinGuard.jumpsBefore(term) > 0);
+        rows.countTerms();
+      }
       case CHECK_ANSWER -> state.take(CheckAnswer.read(entry)).write(answer);
     }
   }

@@ -69,6 +69,29 @@ class RejoinGuardTest {
   }
 
   @Test
+  void halfOfTheDirectorySufficesWithNoLeaderOnceItHasLeftTheTermsThatThisReplicaKnew() {
+    Address far = new Address("there", "host", 6, 1000);
+    GroupMembers six = GroupMembers.of(List.of(A, B, C, D, E, far));
+    ReplicaStatus before = says(VOTING, 4, 80, six);
+    ReplicaStatus after = says(VOTING, 5, 80, six);
+    Stall stall = guard.stall(EMPTY, Map.of(B, before, C, before, D, before));
+    Map<Address, ReplicaStatus> fenced = Map.of(B, after, C, after, D, after);
+
+    assertThat(guard.weigh(EMPTY, fenced, true, stall))
+        .isEqualTo(new RejoinDecision.Admit(5, new LogPosition(5, 80), six, true));
+    assertThat(
+            List.of(
+                guard.weigh(EMPTY, fenced, false, stall),
+                guard.weigh(EMPTY, Map.of(B, after, C, after, D, before), true, stall),
+                guard.weigh(
+                    EMPTY,
+                    Map.of(B, after, C, after, D, says(RETURNING, 5, 80, six)),
+                    true,
+                    stall)))
+        .hasOnlyElementsOfType(RejoinDecision.Wait.class);
+  }
+
+  @Test
   void theBestLogSaysWhoMustAnswer() {
     ReplicaStatus leader = says(LEADING, 4, 90, GroupMembers.of(List.of(A, B, D)));
     assertThat(guard.weigh(EMPTY, Map.of(B, leader, C, says(VOTING, 2, 10, THREE)), true))
