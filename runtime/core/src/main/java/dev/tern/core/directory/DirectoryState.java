@@ -36,8 +36,18 @@ public record DirectoryState(Rows rows) {
     }
   }
 
-  public void coldStart(long id) {
-    rows.put(rows.check().afterColdStart(id, rows.topology()));
+  /**
+   * @param afterLoss whether the group has ever gone on without a disk. An empty directory is then
+   *     no new one, and does not even know whom to ask.
+   */
+  public void coldStart(long id, boolean afterLoss) {
+    DirectoryCheck next = rows.check().afterColdStart(id, rows.topology());
+    rows.put(afterLoss && rows.topology().regions().isEmpty() ? next.awaitingAnyRegion() : next);
+  }
+
+  /** Comes before each change but a cold start. Within a round, terms must not fall. */
+  public void enterTerm(long term) {
+    rows.put(rows.check().inTerm(term));
   }
 
   public Claim claim(ActorId actor, int region) {
@@ -102,7 +112,7 @@ public record DirectoryState(Rows rows) {
       switch (answer) {
         case CheckAnswer.ShardChecked it -> rows.put(check.afterAnswer(it.region(), it.shard()));
         case CheckAnswer.Names it -> {
-          it.names().forEach(name -> raise(name.actor(), name.location()));
+          it.names().forEach(this::putBack);
           rows.put(check.afterClaim());
         }
         case CheckAnswer.KnownTopology it -> putBack(it);
@@ -110,6 +120,15 @@ public record DirectoryState(Rows rows) {
       }
     }
     return rows.check().position();
+  }
+
+  /**
+   * A rival claim is one that a deposed leader logged and never answered, for this actor exists.
+   */
+  private void putBack(CheckAnswer.Name name) {
+    if (raise(name.actor(), name.location()).rivals(name.location())) {
+      rows.put(name.actor(), name.location());
+    }
   }
 
   private void putBack(CheckAnswer.KnownTopology answer) {
@@ -120,6 +139,7 @@ public record DirectoryState(Rows rows) {
             .afterRecalling(standing, next)
             .afterAnswer(answer.region(), DirectoryCheck.TOPOLOGY));
     if (next.version() != standing.version()) {
+      rows.put(rows.check().afterAnswer(DirectoryCheck.ANY_REGION, DirectoryCheck.TOPOLOGY));
       install(next);
     }
   }

@@ -25,9 +25,9 @@ final class PlantedBugTest {
 
   @ParameterizedTest
   @CsvSource({
-    "NO_FENCE, OneOrder, 182",
+    "NO_FENCE, OneOrder, 98",
     "READ_WITHOUT_CHECK, Linearizable, 50",
-    "REPLY_BEFORE_COMMIT, OneOrder, 20",
+    "REPLY_BEFORE_COMMIT, OneOrder, 13",
     "DOUBTFUL_CLAIM, OneOrder, 9"
   })
   void isCaught(PlantedBug bug, String invariant, long hint) {

@@ -5,6 +5,7 @@ import dev.tern.store.raft.group.RaftEnvelope.Kind;
 import dev.tern.store.raft.group.ReplicaHealth.Phase;
 import dev.tern.store.raft.group.guard.GroupMembers;
 import dev.tern.store.raft.group.guard.LogPosition;
+import dev.tern.store.raft.group.guard.PlannedMembers;
 import dev.tern.store.raft.group.guard.RejoinDecision;
 import dev.tern.store.raft.group.guard.RejoinGuard;
 import dev.tern.store.raft.group.guard.ReplicaStatus;
@@ -46,6 +47,7 @@ final class ReplicaRun {
   private final ReplicaContext context;
   private final Owner owner;
   private final boolean guarded;
+  private final long lastVoteMs;
 
   /** Whatever opens or closes, one step after another, in the background. */
   private CompletableFuture<Void> steps = CompletableFuture.completedFuture(null);
@@ -60,7 +62,9 @@ final class ReplicaRun {
   private boolean forgettingDamage;
   private boolean closed;
 
-  ReplicaRun(String jraftId, ReplicaContext context, Owner owner, boolean guarded) {
+  ReplicaRun(
+      String jraftId, ReplicaContext context, Owner owner, boolean guarded, long lastVoteMs) {
+    this.lastVoteMs = lastVoteMs;
     this.jraftId = jraftId;
     this.context = context;
     this.owner = owner;
@@ -93,7 +97,15 @@ final class ReplicaRun {
     Runnable onOld = () -> markOld(mark);
     RejoinProtocol admission =
         new RejoinProtocol(
-            context, disk, mayFound, own, this::admit, this::outdate, onOld, this::fail);
+            context,
+            disk,
+            mayFound,
+            lastVoteMs,
+            own,
+            this::admit,
+            this::outdate,
+            onOld,
+            this::fail);
     opened = new Opened(disk, admission);
     if (guarded) {
       admission.tick(false);
@@ -123,7 +135,7 @@ final class ReplicaRun {
     }
     if (RejoinGuard.predatesLoss(verdict.mark(), new LogPosition(verdict.term(), 0))) {
       LOG.warn(
-          "Group {} goes on from {} without a member that was declared gone",
+          "Group {} goes on from {} without a member that was declared gone, or has lost its disk",
           name(),
           verdict.mark());
     }
@@ -178,6 +190,10 @@ final class ReplicaRun {
     return member;
   }
 
+  boolean mayHaveVoted() {
+    return starting != null;
+  }
+
   boolean hasOpened() {
     return opened != null;
   }
@@ -219,7 +235,10 @@ final class ReplicaRun {
     boolean canvassing = question.body().readBoolean();
     LogPosition log = LogPosition.read(question.body());
     boolean supports =
-        canvassing && member != null && member.elections.supports(question.sender(), log);
+        canvassing
+            && (member == null
+                ? admission.needsNewTerm()
+                : member.elections.supports(question.sender(), log));
     admission.answer(question, standing(disk, supports));
     if (canvassing
         && member != null
@@ -265,6 +284,11 @@ final class ReplicaRun {
             supports,
             disk.commitMark.position(),
             disk.sightingsWith(context.self()));
+    if (standing.emptied()
+        && !standing.roster().isKnown()
+        && context.owner().lastPlan(name()) instanceof PlannedMembers plan) {
+      standing = standing.goingBy(plan);
+    }
     return emptied == null ? standing : standing.joining(emptied.joinedAt());
   }
 
@@ -364,7 +388,7 @@ final class ReplicaRun {
       last.close();
       // JRaft stops only once a snapshot under way is done, and the group has no slack till then.
       then(() -> Objects.requireNonNull(diskToClose).machine.hurry());
-      then(last.engine::stop);
+      then(last::stop);
       if (planned) {
         then(() -> Objects.requireNonNull(diskToClose).machine.flush());
       }

@@ -33,6 +33,11 @@ final class DirectoryRows implements DirectoryState.Rows {
   /** Only for logs of disk format 5: the cluster has had several regions since before any loss. */
   private static final byte[] SHARED_KEY = {'r'};
 
+  /**
+   * Is there from the first cold start under disk format 8, and logs before that replay without.
+   */
+  private static final byte[] COUNTS_TERMS_KEY = {'m'};
+
   private final Tables tables;
   private final Tables.Writer writer;
 
@@ -40,6 +45,7 @@ final class DirectoryRows implements DirectoryState.Rows {
   private @Nullable DirectoryCheck check;
 
   private boolean checkChanged;
+  private boolean countsTerms;
   private int regions = -1;
   private int claims;
 
@@ -111,6 +117,16 @@ final class DirectoryRows implements DirectoryState.Rows {
   /** True only the first time that it is asked for an entry. */
   boolean isFirstClaim() {
     return claims++ == 0;
+  }
+
+  boolean countsTerms() {
+    countsTerms =
+        countsTerms || read(it -> systemRow(it, COUNTS_TERMS_KEY, Input::readBoolean, false));
+    return countsTerms;
+  }
+
+  void countTerms() {
+    write(Store.SYSTEM_SHARD, COUNTS_TERMS_KEY, out -> out.writeBoolean(true));
   }
 
   boolean isShared() {
