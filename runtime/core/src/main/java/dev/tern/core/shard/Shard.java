@@ -528,7 +528,10 @@ public final class Shard {
   private <T> void resume(Result<T> result, Consumer<T> then, Runnable again) {
     switch (result) {
       case Result.Ok<T> ok -> run(() -> then.accept(ok.value()));
-      case Result.Failed<T> _ -> schedule(READ_RETRY_MS, () -> afterCommit(again));
+      case Result.Failed<T> _ -> schedule(READ_RETRY_MS, () -> {
+witnesses.readFailed();
+afterCommit(again);
+});
     }
   }
 }

@@ -75,6 +75,9 @@ public interface ShardWitnesses {
 
   void confirmed(long sequence);
 
+  /** Has the open batch write, if only that would show whether the store has gone back. */
+  void readFailed();
+
   /**
    * The mark that a witness of Tern's own store must hold before the shard shows what this batch
    * wrote, or with 0 what is confirmed. {@link CommitMark#NONE} if one does.

@@ -257,6 +257,14 @@ final class RollbackDetector implements ShardWitnesses {
     }
   }
 
+  /** A database that lacks this epoch's batches fails its reads, and passes its fence checks. */
+  @Override
+  public void readFailed() {
+    if (local.ofDatabase() && history.committed().epoch() == shard.epoch() && !contradicted) {
+      shard.put(StoreKeys.othersMarks(), othersMarks().value());
+    }
+  }
+
   /** A shard that is not trusted confirms nothing, and its store may be an old one. */
   @Override
   public CommitMark unwitnessed(long sequence) {

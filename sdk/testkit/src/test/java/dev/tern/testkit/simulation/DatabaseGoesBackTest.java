@@ -27,6 +27,19 @@ final class DatabaseGoesBackTest {
     it.assertStops();
   }
 
+  /** S3110: only a write shows that the database lacks batches, and a fence check passes. */
+  @Test
+  void aShardThatOnlyReadsFindsOutToo() {
+    DatabaseRegion it = new DatabaseRegion(3);
+    it.world.runForMs(5000);
+    it.hostOfPurse().evictIdle();
+    it.world.runForMs(1000);
+    it.region.store().putBack(it.late);
+    assertThat(it.look()).isInstanceOf(Answer.Refused.class);
+
+    it.assertStops();
+  }
+
   @Test
   void aScanThatFailsAsAShardOpensHoldsUpNobody() {
     DatabaseRegion it = new DatabaseRegion(3, 1);
