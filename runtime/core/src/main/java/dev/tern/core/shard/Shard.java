@@ -528,10 +528,13 @@ public final class Shard {
   private <T> void resume(Result<T> result, Consumer<T> then, Runnable again) {
     switch (result) {
       case Result.Ok<T> ok -> run(() -> then.accept(ok.value()));
-      case Result.Failed<T> _ -> schedule(READ_RETRY_MS, () -> {
-witnesses.readFailed();
-afterCommit(again);
-});
+      case Result.Failed<T> _ ->
+          schedule(
+              READ_RETRY_MS,
+              () -> {
+                witnesses.readFailed();
+                afterCommit(again);
+              });
     }
   }
 }
