@@ -24,18 +24,20 @@ The seeds of `--kind backups` show that, and `HalfRestoredTest#aTaskThatHadMadeI
 | has heard from another actor, even one that survived, or was called by a task | listed | Each answer would have to name its actor's era, in the log and on the wire. |
 | belongs to an actor that went back beside survivors | listed, if the backup has its mark | Its callees did not go back with it, so [finishing could make gold](../one-way-back.md#why-a-restore-finishes-no-task). |
 | ended between the backup and the loss | perhaps half undone, and named by its actors | Its updates are on no copy that is left. |
-| of a lost actor, and had only just updated a survivor, or only multi-instance ones | **not named** | The survivor hears who updated it with the release of the outcome, which a multi-instance actor gets in the task's own region. Each call would have to name its task's actor. |
+| was answered just before the loss, updated only multi-instance actors of other regions, or whose actor moved in a way that no backup or survivor shows | **not named** | Each call would have to name its task's actor, and each actor keep where it has been. |
 
 All come of updates that are on no copy that is left. A promotion avoids them.
 
-**Naming them** An ended task left nothing to find it by. Now its actor and each other that it updates keep the time at which they last met, for a week (`TaskPartner`). The restore names each such pair of which one goes back to before that time.
+**Naming them** An ended task left nothing to find it by. Actors of one region go back together, so a torn task either crossed regions, or one of its actors has since.
+For the first, both regions keep the time at which the two actors last met, for a week (`TaskPartner`). The restore names each such pair of which one goes back, and each actor that it knows to have crossed.
 It errs towards naming: a task of the 10 s before the backup is named too, and so is one whose only update is undone.
 
 | what is kept | verdict, by reasoning |
 | --- | --- |
 | A record of each task, as for [a trade](../trades.md#a-lost-region) | A million players with a task a minute leave 10¹⁰ rows a week, in every backup too. |
 | The same in a ring | The busiest actors' partners would go unnamed. |
-| **One row for each pair, overwritten** | It grows with the pairs. An update of another actor costs two more small rows, in batches that were written anyway, and no message. An actor that has had a task or a keyed call takes one more scan to move. |
+| One row for each pair, which moves with its actors | Built first. But a match has a fresh key, so its pairs never repeat: 15,000 payouts a second make 18 billion rows a week. |
+| **The same, only for pairs in different regions** | Such an update costs a small row in each region, and no message. A game whose fresh actors pay across regions still has two rows a payout for a week. |
 
 **Test** `SurvivingTaskTest`. Three cases fail without the fix, and two without its conditions. On three real regions, 40 payments to players of a dead region were all finished, once each, within 40 s of its restore.
 

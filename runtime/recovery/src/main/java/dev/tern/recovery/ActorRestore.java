@@ -1,6 +1,9 @@
 package dev.tern.recovery;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tern.core.directory.Topology;
+import dev.tern.core.recovery.RecoveryRequest;
 import dev.tern.recovery.Restore.Tally;
 import java.time.Instant;
 import java.util.Collections;
@@ -69,7 +72,19 @@ final class ActorRestore {
   }
 
   private CompletableFuture<Void> restore(int shard) {
-    return partOf(shard).carryOut(trades, erasures).thenAccept(it -> tally = tally.plus(it));
+    return awaitNames(shard)
+        .thenCompose(_ -> partOf(shard).carryOut(trades, erasures))
+        .thenAccept(it -> tally = tally.plus(it));
+  }
+
+  /** A new cluster's directory reserves no name until every region has answered for its shard. */
+  private CompletableFuture<?> awaitNames(int shard) {
+    return frozen.awaitsDirectory()
+        ? envoy.ask(
+            requireNonNull(frozen.region(LostRegions.open(frozen).getFirst().heir())),
+            shard,
+            new RecoveryRequest.CheckNames())
+        : CompletableFuture.completedFuture(null);
   }
 
   /** A survivor's backup counts too: it holds the actors that moved to a lost region later. */

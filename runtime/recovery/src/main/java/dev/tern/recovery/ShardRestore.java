@@ -13,6 +13,7 @@ import dev.tern.core.ownership.OwnershipHeader;
 import dev.tern.core.recovery.LocationReport;
 import dev.tern.core.recovery.RecoveryRequest;
 import dev.tern.core.recovery.RecoveryResponse;
+import dev.tern.core.shard.TaskPartner;
 import dev.tern.core.state.LiveState;
 import dev.tern.core.store.Store;
 import dev.tern.core.trade.StoredTrades;
@@ -40,19 +41,10 @@ final class ShardRestore {
   private static final int ACTORS_AT_ONCE_BYTES = 1 << 20;
 
   /** A lost region's copy of an actor, and the snapshot that it is in. */
-  private record LeftCopy(StoppedCopy copy, ShardBackup snapshot) {}
-
-  /** All that is known of one actor. */
-  private static final class Dossier {
-    final List<LocationReport> living = new ArrayList<>(2);
-    final List<Witness> witnesses = new ArrayList<>(2);
-    final List<LocationReport> past = new ArrayList<>(1);
-    final List<LeftCopy> copies = new ArrayList<>(0);
-    @Nullable BackedUpState saved;
-  }
+  record LeftCopy(StoppedCopy copy, ShardBackup snapshot) {}
 
   /** A surviving region, and what it is to be sent. */
-  private static final class Witness {
+  static final class Witness {
     final Topology.Region region;
     final List<Store.Entry> memories = new ArrayList<>();
     final List<ShardMessage.Handover> actors = new ArrayList<>();
@@ -175,8 +167,7 @@ final class ShardRestore {
                     (actor, dossier) -> {
                       if (dossier.saved instanceof BackedUpState saved
                           && saved.branch() == Branch.GIVEN_UP
-                          && RestoreDecision.of(topology, dossier.living, dossier.past)
-                              instanceof RestoreDecision.Stranded) {
+                          && dossier.decision(topology) instanceof RestoreDecision.Stranded) {
                         trades.addGivenUp(actor, saved.snapshot().tradeRecords(actor));
                       }
                     }));
@@ -219,20 +210,29 @@ final class ShardRestore {
         .thenApply(_ -> tally);
   }
 
+  private void report(TornTasks tasks) {
+    tasks.of(shard).stream()
+        .filter(this::goesBack)
+        .map(TornTasks::lineFor)
+        .distinct()
+        .forEach(progress);
+    if (!topology.awaitsDirectory()) {
+      dossiers.forEach(
+          (actor, dossier) -> {
+            if (dossier.hasCrossed(topology)) {
+              progress.accept(TornTasks.lineForMoved(actor));
+            }
+          });
+    }
+  }
+
   /**
    * A survivor's first generations go unreported, as does an actor that only a lost region knew.
    */
-  private void report(TornTasks tasks) {
-    for (ActorId actor : tasks.partnersIn(shard)) {
-      boolean goesBack =
-          dossiers.get(actor) instanceof Dossier known
-              ? RestoreDecision.of(topology, known.living, known.past)
-                  instanceof RestoreDecision.Stranded
-              : !tasks.isKeptBySurvivor(actor);
-      if (goesBack) {
-        tasks.report(actor).forEach(progress);
-      }
-    }
+  private boolean goesBack(TaskPartner pair) {
+    return dossiers.get(pair.remote()) instanceof Dossier known
+        ? known.decision(topology) instanceof RestoreDecision.Stranded
+        : topology.lost(topology.successor(pair.region()));
   }
 
   /** In place of {@link #carryOut}: names the actors that it would leave without some parts. */
@@ -324,14 +324,11 @@ final class ShardRestore {
   }
 
   private void decide(ActorId actor, Dossier dossier, TradeLedger trades, Erasures erasures) {
-    switch (RestoreDecision.of(topology, dossier.living, dossier.past)) {
+    switch (dossier.decision(topology)) {
       case RestoreDecision.Untouched _ -> {}
       case RestoreDecision.Orphaned(Location at) -> publish(actor, dossier, at);
       case RestoreDecision.Alive(Location at) -> {
-        boolean escaped =
-            dossier.past.stream()
-                .anyMatch(it -> it.holdsState() && topology.lost(it.location().region()));
-        tally = tally.plus(new Restore.Tally(0, escaped ? 1 : 0, 0));
+        tally = tally.plus(new Restore.Tally(0, dossier.wasInLostRegion(topology) ? 1 : 0, 0));
         for (int i = 0; i < dossier.living.size(); i++) {
           if (dossier.living.get(i).kind() == LocationReport.Kind.RESIDENT) {
             dossier.witnesses.get(i).copies.addAll(copiesToSettle(dossier));

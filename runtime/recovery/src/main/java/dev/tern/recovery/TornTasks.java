@@ -3,21 +3,20 @@ package dev.tern.recovery;
 import dev.tern.core.ActorId;
 import dev.tern.core.shard.TaskPartner;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
-/** Names the pairs of actors between which a task ran, after the backup that one goes back to. */
+/**
+ * Names the actors whose tasks a restore may leave half undone. Those of one region go back
+ * together, so either a task crossed regions after the backup, or one of its actors did.
+ */
 final class TornTasks {
   private final long sinceMs;
 
-  /** By shard and partner, the last time of each keeper. */
-  private final Map<Integer, Map<ActorId, Map<ActorId, Long>>> byShard = new HashMap<>();
-
-  private final Set<ActorId> survivingKeepers = new HashSet<>();
+  /** By the shard of the remote actor. */
+  private final Map<Integer, List<TaskPartner>> byShard = new HashMap<>();
 
   /**
    * @param backedUp no actor goes back further
@@ -28,40 +27,22 @@ final class TornTasks {
 
   void add(TaskPartner record) {
     if (record.wallMs() >= sinceMs) {
-      byShard
-          .computeIfAbsent(record.partner().shard(), _ -> new LinkedHashMap<>())
-          .computeIfAbsent(record.partner(), _ -> new LinkedHashMap<>())
-          .merge(record.keeper(), record.wallMs(), Math::max);
+      byShard.computeIfAbsent(record.remote().shard(), _ -> new ArrayList<>()).add(record);
     }
   }
 
-  void addFromSurvivor(TaskPartner record) {
-    add(record);
-    if (record.wallMs() >= sinceMs - RecordGaps.SLACK_MS) {
-      survivingKeepers.add(record.keeper());
-    }
+  /** Those whose remote actor is of this shard. */
+  List<TaskPartner> of(int shard) {
+    return byShard.getOrDefault(shard, List.of());
   }
 
-  Set<ActorId> partnersIn(int shard) {
-    return byShard.getOrDefault(shard, Map.of()).keySet();
+  static String lineFor(TaskPartner it) {
+    return "Tasks between '%s' and '%s', the last at %s, may be half undone, since '%2$s' goes back; check them by hand."
+        .formatted(it.local().key(), it.remote().key(), Instant.ofEpochMilli(it.wallMs()));
   }
 
-  /** Whether a survivor has the actor's own records. They may be all that shows it to live. */
-  boolean isKeptBySurvivor(ActorId actor) {
-    return survivingKeepers.contains(actor);
-  }
-
-  /** The lines for one of the {@link #partnersIn} a shard, which goes back. */
-  List<String> report(ActorId actor) {
-    return byShard
-        .getOrDefault(actor.shard(), Map.of())
-        .getOrDefault(actor, Map.of())
-        .entrySet()
-        .stream()
-        .map(
-            it ->
-                "Tasks between '%s' and '%s', the last at %s, may be half undone, since '%2$s' goes back; check them by hand."
-                    .formatted(it.getKey().key(), actor.key(), Instant.ofEpochMilli(it.getValue())))
-        .toList();
+  static String lineForMoved(ActorId actor) {
+    return "'%s' moved into or out of a lost region after its backup. Any task since then between it and its former neighbours may be half undone."
+        .formatted(actor.key());
   }
 }

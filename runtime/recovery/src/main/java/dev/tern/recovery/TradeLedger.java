@@ -100,7 +100,7 @@ final class TradeLedger {
     if (StoreKeys.isErasure(row.key())) {
       erasures.addFromSurvivor(Erasure.read(row.value()));
     } else if (StoreKeys.isTaskPartner(row.key())) {
-      tasks.addFromSurvivor(TaskPartner.read(row));
+      tasks.add(TaskPartner.read(row));
     } else {
       add(row);
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
+import dev.tern.core.directory.Topology;
 import dev.tern.testkit.probe.SingleProbeRef;
 import dev.tern.testkit.world.SimDirectory;
 import java.nio.file.Path;
@@ -103,6 +104,24 @@ final class ForgottenNamesTest {
         .isTrue();
     assertThat(restore).isNotDone();
     directory.goBackTo(emptyNanos);
+    next.await(restore);
+    next.world.runForMs(3000);
+
+    assertThat(next.confirm("east", append("ana", 2))).containsExactly(1L, 2L);
+  }
+
+  /** The operator's command may put the topology back before any region is asked for it. */
+  @Test
+  void evenIfTheTopologyOfThatRestoreIsProposedAgain() {
+    Drill next = new Drill(2, "tern-2", 3, "east", "west");
+    long emptyNanos = next.world.nanos();
+    CompletableFuture<Restore.Tally> restore = next.beginRestore("west", backup);
+    SimDirectory directory = next.cluster.directory();
+    assertThat(next.world.runUntil(() -> directory.check().position().claims() > 0, 60_000))
+        .isTrue();
+    Topology begun = directory.topology();
+    directory.goBackTo(emptyNanos);
+    directory.install(begun);
     next.await(restore);
     next.world.runForMs(3000);
 

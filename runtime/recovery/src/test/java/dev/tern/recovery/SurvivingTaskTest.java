@@ -183,22 +183,25 @@ final class SurvivingTaskTest {
     assertThat(halfUndone()).singleElement().asString().contains("'ana' and 'bo'");
   }
 
-  /** Cy's record must leave the south with cy. Nobody else knows of dee, nor of her task. */
+  /** Nobody else knows of dee. Eve's task is between survivors, and ana's is in the backup. */
   @Test
-  void theRestoreNamesATaskOfALostActorAnHourLaterButNoneFromBeforeTheBackup() {
+  void theRestoreNamesATaskOfALostActorAndAnActorThatLeftItsNeighbours() {
     drill.call("east", PAY_BO);
     drill.world.runForMs(20_000);
     BackupFolder backup = drill.backUp(folder);
-    drill.call("south", CoinJarRef.Requests.pay("dee", 2, "dee", "cy"));
-    drill.world.runForMs(3_600_000);
+    drill.call("south", CoinJarRef.Requests.pay("dee", 2, "dee", "ana"));
+    drill.call("south", CoinJarRef.Requests.pay("dee", 3, "dee", "cy"));
     drill.call("west", CoinJarRef.Requests.note("cy", 0).withMoveHere());
-    drill.call("west", CoinJarRef.Requests.pay("eve", 3, "eve", "ana"));
+    drill.call("west", CoinJarRef.Requests.pay("eve", 4, "eve", "ana"));
     drill.world.runForMs(2000);
     drill.region("south").destroy();
 
     restore(backup);
 
-    assertThat(halfUndone()).singleElement().asString().contains("'cy' and 'dee'");
+    assertThat(halfUndone())
+        .satisfiesExactlyInAnyOrder(
+            it -> assertThat(it).contains("'ana' and 'dee'"),
+            it -> assertThat(it).contains("'cy' moved"));
   }
 
   private List<String> halfUndone() {

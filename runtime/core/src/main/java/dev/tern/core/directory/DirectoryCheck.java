@@ -151,12 +151,14 @@ public record DirectoryCheck(
    * claimed may live anywhere. So a round begins that holds no position, and all shards give their
    * names. Some may be only in a backup, so a lost region stays awaited, and its restore begins
    * another such round. If it goes after it has answered, every log that knows it to be gone has
-   * its claims. The regions of a whole backup begin such a round too.
+   * its claims. The regions that waited for a restore begin such a round too, as they get their
+   * ids. No cold start awaits them before that, and the log may have forgotten that they have
+   * names.
    */
   DirectoryCheck afterInstalling(Topology before, Topology next) {
     // Every replica must derive the same id, and the last one was drawn at random.
     long id = (round() * 0x9E3779B97F4A7C15L + next.version()) | 1;
-    if (before.awaitsBackup() && next.ancestry().backup() != 0 && !next.awaitsBackup()) {
+    if (before.awaitsBackup() && !next.awaitsBackup()) {
       return new DirectoryCheck(
           new ClaimPosition(id, 0), List.of(), everyone(next, _ -> false), false);
     }

@@ -2,6 +2,7 @@ package dev.tern.core.ownership;
 
 import dev.tern.core.ActorId;
 import dev.tern.core.directory.Location;
+import dev.tern.core.effects.ActorEffects;
 import dev.tern.core.link.Backoff;
 import dev.tern.core.link.ShardMessage;
 import dev.tern.core.sequencer.Sequencer;
@@ -86,7 +87,7 @@ final class Handover {
   }
 
   private void gather() {
-    if (resident.mayHaveRecords()) {
+    if (resident.affairs() instanceof ActorEffects it && it.storesTrades()) {
       sendMemories(StoreKeys.trades(id));
     } else if (resident.hasMemories()) {
       sendMemories(StoreKeys.memories(id));

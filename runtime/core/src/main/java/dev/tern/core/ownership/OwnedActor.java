@@ -181,11 +181,6 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
         || sequencer != null;
   }
 
-  /** Of trades, or of partners in tasks. Every task leaves memories at both ends. */
-  boolean mayHaveRecords() {
-    return hasHadKeys() || sequencer != null || (affairs != null && affairs.storesTrades());
-  }
-
   void hasMemoriesUntil(long untilS) {
     memoriesUntilS = Math.max(memoriesUntilS, untilS);
   }

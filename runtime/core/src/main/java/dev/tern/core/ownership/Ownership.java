@@ -137,8 +137,10 @@ public final class Ownership {
       case ShardMessage.Glance it ->
           visitInTurn(from, it, home -> transfers.receive(home, from, it));
       case Release it when it.atCopy() ->
-          release(it, StoreKeys.memory(it.actor(), shard.host().cluster().region(), it.id()));
-      case Release it -> visit(it.actor(), home -> release(home, it));
+          shard
+              .outcomes()
+              .release(StoreKeys.memory(it.actor(), shard.host().cluster().region(), it.id()));
+      case Release it -> visit(it.actor(), home -> release(home, from, it));
       case Bequest it -> inherit(from, it);
       case Bequeathed it -> {
         LongConsumer then = bequests.remove(it.ticket());
@@ -304,18 +306,18 @@ public final class Ownership {
     shard.host().chores().add(delivery);
   }
 
-  private void release(OwnershipRecord home, Release it) {
+  private void release(OwnershipRecord home, int from, Release it) {
+    long nowMs = shard.host().regionClock().nowMs();
     if (home.occupied()) {
-      release(it, StoreKeys.outcome(it.actor(), home.location().era(), it.id()));
+      shard.outcomes().release(StoreKeys.outcome(it.actor(), home.location().era(), it.id()));
+      if (from != shard.host().cluster().region() && it.updatedBy() instanceof ActorId other) {
+        new TaskPartner(it.actor(), other, from, nowMs).keepIn(shard, it.actor());
+      }
     } else if (home.region() != 0 && it.hopsLeft() > 0) {
       shard.send(home.region(), it.forwarded());
-    }
-  }
-
-  private void release(Release it, byte[] key) {
-    shard.outcomes().release(key);
-    if (it.updatedBy() instanceof ActorId partner) {
-      TaskPartner.keep(shard, it.actor(), partner);
+      if (from == shard.host().cluster().region() && it.updatedBy() instanceof ActorId other) {
+        new TaskPartner(other, it.actor(), home.region(), nowMs).keepIn(shard, it.actor());
+      }
     }
   }
 

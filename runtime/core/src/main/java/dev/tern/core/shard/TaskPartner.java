@@ -5,25 +5,37 @@ import dev.tern.core.ActorId;
 import dev.tern.core.store.Store;
 
 /**
- * Says when a task of one of two actors last updated the other. Each keeps this for a week, among
- * its {@link TradeRows}, so that a restore which takes only one of them back can name the two.
+ * Says when a task of one actor last updated one in another region. Both regions keep this for a
+ * week, among their {@link TradeRows}, so that the restore of either can name the two.
+ *
+ * @param local the one of the two that was in the region which keeps this
+ * @param region where the other was
  */
-public record TaskPartner(ActorId keeper, ActorId partner, long wallMs) {
-  /** Adds a record of the present time to the open batch, in place of the pair's last. */
-  public static void keep(Shard shard, ActorId keeper, ActorId partner) {
-    if (!shard.sealed()) {
-      Answer time = new Answer.Confirmed(shard.host().regionClock().nowMs(), new byte[0]);
-      shard
-          .outcomes()
-          .keep(
-              StoreKeys.taskPartner(keeper, partner),
-              new StoredOutcome(shard.clockS(), 0, time, 0, StoredOutcome.Term.LASTING));
+public record TaskPartner(ActorId local, ActorId remote, int region, long wallMs) {
+  /** Adds it to the open batch of the updated actor's shard, in place of the pair's last. */
+  public void keepIn(Shard shard, ActorId updated) {
+    if (shard.sealed()) {
+      return;
     }
+    boolean isLocal = updated.equals(local);
+    // An outcome's form has room for two numbers, and an erasure waits for none without a result.
+    int side = region << 1 | (isLocal ? 1 : 0);
+    Answer time = new Answer.Confirmed(wallMs, new byte[0]);
+    shard
+        .outcomes()
+        .keep(
+            StoreKeys.taskPartner(updated, isLocal ? remote : local),
+            new StoredOutcome(shard.clockS(), side, time, 0, StoredOutcome.Term.LASTING));
   }
 
   public static TaskPartner read(Store.Entry row) {
-    var time = (Answer.Confirmed) StoredOutcome.read(row.value()).answer();
-    return new TaskPartner(
-        StoreKeys.actorOf(row.key()), StoreKeys.partnerOf(row.key()), time.version());
+    StoredOutcome stored = StoredOutcome.read(row.value());
+    long wallMs = ((Answer.Confirmed) stored.answer()).version();
+    ActorId updated = StoreKeys.actorOf(row.key());
+    ActorId other = StoreKeys.partnerOf(row.key());
+    int region = stored.method() >>> 1;
+    return (stored.method() & 1) != 0
+        ? new TaskPartner(updated, other, region, wallMs)
+        : new TaskPartner(other, updated, region, wallMs);
   }
 }

@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Lets the receivers of a task's updates forget their {@linkplain CallId#awaited awaited} outcomes,
- * each once no run of the task can ask for it again. Both ends then note the other as a {@link
- * TaskPartner}. A release that is lost costs only room, and one of those notes.
+ * each once no run of the task can ask for it again. A release that is lost costs only room, and
+ * perhaps a {@link TaskPartner}.
  */
 final class OutcomeReleaser {
   /** From the task's region to the actor's, and on if that has moved meanwhile. */
@@ -49,12 +49,7 @@ final class OutcomeReleaser {
 
   /** Says that all which was heard so far is in the log, as of the open batch. */
   void logged() {
-    for (Heard heard : unlogged) {
-      if (heard.updatedBy != null && heard.call.awaited instanceof TaskCall.Awaited callee) {
-        TaskPartner.keep(shard, actor, callee.actor());
-      }
-      shard.afterCommit(() -> send(heard.call, heard.updatedBy));
-    }
+    unlogged.forEach(it -> shard.afterCommit(() -> send(it.call, it.updatedBy)));
     unlogged.clear();
   }
 
