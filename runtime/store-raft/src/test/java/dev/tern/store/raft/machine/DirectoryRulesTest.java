@@ -8,12 +8,14 @@ import dev.tern.core.ActorId;
 import dev.tern.core.directory.CheckAnswer;
 import dev.tern.core.directory.Claim;
 import dev.tern.core.directory.ClaimPosition;
+import dev.tern.core.directory.DirectoryCheck;
 import dev.tern.core.directory.Location;
 import dev.tern.core.directory.Topology;
 import dev.tern.store.raft.table.BlockCache;
 import dev.tern.store.raft.table.BufferedTables;
 import dev.tern.store.raft.table.Compaction;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -134,6 +136,35 @@ class DirectoryRulesTest {
     assertThat(claimAna(8)).isEqualTo(new Claim(new Location(2, 1), new ClaimPosition(ROUND, 1)));
   }
 
+  /** G161. Meanwhile the next leader, which lacked those entries, granted a name. */
+  @Test
+  void theClaimsThatADeposedLeaderNeverCommittedDoNotPassForThoseOfTheNext() throws IOException {
+    byte[] coldStart = new DirectoryRules().coldStart(ROUND);
+    machine.apply(1, 1, new Input(coldStart));
+    ClaimPosition granted = claimAna(2, 2).position();
+    close();
+    folder = Files.createDirectory(folder.resolve("deposed"));
+    open();
+    machine.apply(1, 1, new Input(coldStart));
+    claimAna(2, 1);
+    claimAna(3, 1);
+    machine.apply(4, 3, new Input(new DirectoryRules().coldStart(ROUND + 1)));
+
+    Output check = new Output();
+    machine.answer(new Input(DirectoryRequests.check()), check);
+    assertThat(DirectoryCheck.read(new Input(check.toBytes())).holds(granted)).isFalse();
+  }
+
+  @Test
+  void norDoTheyKeepANameFromTheRegionThatGivesItBack() throws IOException {
+    claimAna(1, 1);
+    machine.apply(2, 1, new Input(new DirectoryRules().coldStart(ROUND)));
+    Location owner = new Location(3, 1);
+    answer(3, new CheckAnswer.Names(ROUND, List.of(new CheckAnswer.Name(ANA, owner))));
+
+    assertThat(claimAna(4, 1).location()).isEqualTo(owner);
+  }
+
   private void answer(long index, CheckAnswer answer) throws IOException {
     Output entry = new Output();
     DirectoryRequests.addAnswer(entry, answer);
@@ -141,9 +172,13 @@ class DirectoryRulesTest {
   }
 
   private Claim claimAna(long index) throws IOException {
+    return claimAna(index, TERM_AFTER_LOSS);
+  }
+
+  private Claim claimAna(long index, long term) throws IOException {
     Output entry = new Output();
     DirectoryRequests.addClaim(entry, ANA, 2);
-    return Claim.read(new Input(machine.apply(index, TERM_AFTER_LOSS, new Input(entry.toBytes()))));
+    return Claim.read(new Input(machine.apply(index, term, new Input(entry.toBytes()))));
   }
 
   /** The region that has the name once the second has claimed it, in a log of disk format 5. */

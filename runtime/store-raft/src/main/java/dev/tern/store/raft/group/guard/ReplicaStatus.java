@@ -79,6 +79,34 @@ public record ReplicaStatus(
     return with(emptied, listed, at);
   }
 
+  /** Of an empty replica, whose node has seen these members in a plan. */
+  public ReplicaStatus goingBy(PlannedMembers plan) {
+    return new ReplicaStatus(
+        role,
+        term,
+        log,
+        lost,
+        emptied,
+        plan.roster(),
+        gone,
+        syncMs,
+        supports,
+        committed.max(plan.committed()),
+        sightings,
+        listed,
+        joinedAt);
+  }
+
+  /** Whether it was admitted to a directory of which no log was left, and has no entry yet. */
+  boolean beganAnew() {
+    return role != Role.RETURNING && log.equals(LogPosition.NONE) && roster.spansRegions();
+  }
+
+  /** How new its members are. Those who began anew come after every log from before that. */
+  LogPosition rosterAsOf() {
+    return beganAnew() ? new LogPosition(term, 0) : log;
+  }
+
   private ReplicaStatus with(boolean emptied, List<Address> listed, LogPosition joinedAt) {
     return new ReplicaStatus(
         role, term, log, lost, emptied, roster, gone, syncMs, supports, committed, sightings,
