@@ -10,4 +10,4 @@
 
 **Fix** Every change that gives the waiting regions their ids begins a round of [the check](../directory-check.md), as that of a whole backup did already.
 
-**Test** `ForgottenNamesTest#evenIfTheTopologyOfThatRestoreIsProposedAgain`.
+**Test** The same, which now also proposes the topology again by script.

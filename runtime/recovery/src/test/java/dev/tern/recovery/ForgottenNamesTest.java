@@ -12,6 +12,8 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A region dies, and the directory starts cold, perhaps without that region's names (G220). */
 final class ForgottenNamesTest {
@@ -94,8 +96,10 @@ final class ForgottenNamesTest {
     assertThat(next.confirm("east", append("ana", 2))).containsExactly(1L, 2L);
   }
 
-  @Test
-  void andADirectoryThatGoesBackInTheMiddleOfIt() {
+  /** The operator's command may put the topology back before any region is asked for it. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void andADirectoryThatGoesBackInTheMiddleOfIt(boolean proposedAgain) {
     Drill next = new Drill(2, "tern-2", 3, "east", "west");
     long emptyNanos = next.world.nanos();
     CompletableFuture<Restore.Tally> restore = next.beginRestore("west", backup);
@@ -103,25 +107,11 @@ final class ForgottenNamesTest {
     assertThat(next.world.runUntil(() -> directory.check().position().claims() > 0, 60_000))
         .isTrue();
     assertThat(restore).isNotDone();
-    directory.goBackTo(emptyNanos);
-    next.await(restore);
-    next.world.runForMs(3000);
-
-    assertThat(next.confirm("east", append("ana", 2))).containsExactly(1L, 2L);
-  }
-
-  /** The operator's command may put the topology back before any region is asked for it. */
-  @Test
-  void evenIfTheTopologyOfThatRestoreIsProposedAgain() {
-    Drill next = new Drill(2, "tern-2", 3, "east", "west");
-    long emptyNanos = next.world.nanos();
-    CompletableFuture<Restore.Tally> restore = next.beginRestore("west", backup);
-    SimDirectory directory = next.cluster.directory();
-    assertThat(next.world.runUntil(() -> directory.check().position().claims() > 0, 60_000))
-        .isTrue();
     Topology begun = directory.topology();
     directory.goBackTo(emptyNanos);
-    directory.install(begun);
+    if (proposedAgain) {
+      directory.install(begun);
+    }
     next.await(restore);
     next.world.runForMs(3000);
 
