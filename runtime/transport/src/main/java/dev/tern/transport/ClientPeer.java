@@ -118,7 +118,8 @@ final class ClientPeer extends PackingPeer implements Connection.Owner {
     ClientUpkeep kind =
         switch (read) {
           case CallMessage.Inquiry _, CallMessage.Track _ -> ClientUpkeep.QUESTIONS;
-          case CallMessage.Await _ -> ClientUpkeep.RENEWALS;
+          case CallMessage.Await _, CallMessage.Unwatch _, CallMessage.Renew _ ->
+              ClientUpkeep.RENEWALS;
           case null, default -> protocol == Protocol.CLUSTER ? ClientUpkeep.QUESTIONS : null;
         };
     boolean paid =

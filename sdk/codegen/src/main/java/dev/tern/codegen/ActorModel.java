@@ -7,7 +7,6 @@ import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.codec.Names;
 import java.util.List;
 import java.util.Locale;
-import java.util.Set;
 import javax.lang.model.element.TypeElement;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +14,6 @@ import org.jspecify.annotations.Nullable;
  * An actor class in which no mistake was found.
  *
  * @param alwaysReadsBack whether {@link ReadBackProof} holds
- * @param onlyReading the names of the queries for which {@link QueryProof} holds
  * @param structs the actor itself, and every record and class that its state and methods reach
  */
 record ActorModel(
@@ -23,7 +21,7 @@ record ActorModel(
     Instances instances,
     List<Method> methods,
     boolean alwaysReadsBack,
-    Set<String> onlyReading,
+    QueryProof.Proved queries,
     List<StructModel> structs,
     Lifecycle lifecycle) {
 

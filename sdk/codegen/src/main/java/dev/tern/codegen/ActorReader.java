@@ -148,12 +148,12 @@ final class ActorReader {
                 instances,
                 methods,
                 alwaysReadsBack,
-                onlyReading(methods),
+                provedOf(methods),
                 types.structs(),
                 lifecycle));
   }
 
-  private Set<String> onlyReading(List<ActorModel.Method> methods) {
+  private QueryProof.Proved provedOf(List<ActorModel.Method> methods) {
     return trees()
         .map(
             it ->
@@ -164,7 +164,7 @@ final class ActorReader {
                     types.structs(),
                     methods,
                     new SlowQueryWarning(environment, it, types.structs())::give))
-        .orElse(Set.of());
+        .orElse(new QueryProof.Proved(Set.of(), Set.of()));
   }
 
   /**

@@ -40,6 +40,14 @@ final class QueryProof {
   private static final Set<String> ROOTS =
       Set.of("java.lang.Object", "java.lang.Record", "java.lang.Enum");
 
+  /**
+   * Queries, by their names.
+   *
+   * @param onlyReading those for which this proof holds, or a {@link ValuesOnlyProof} does
+   * @param timeless those of which it has read all the code, and found no clock and no chance
+   */
+  record Proved(Set<String> onlyReading, Set<String> timeless) {}
+
   private final Trees trees;
   private final Elements elements;
   private final Set<TypeElement> classes = new LinkedHashSet<>();
@@ -48,6 +56,9 @@ final class QueryProof {
   /** The actor's fields that may hold an object of any class. */
   private final Set<String> unknown;
 
+  /** Whether the query at hand may give another result on the same state. */
+  private boolean mayVary;
+
   private QueryProof(Trees trees, Elements elements, Set<String> unknown) {
     this.unknown = unknown;
     this.trees = trees;
@@ -55,11 +66,11 @@ final class QueryProof {
   }
 
   /**
-   * The names of the queries for which it holds, or a {@link ValuesOnlyProof} does.
+   * Tries each query.
    *
-   * @param unproved is told each other query, and the place that stands in its way
+   * @param unproved is told each that may change the state, and the place that stands in its way
    */
-  static Set<String> proved(
+  static Proved proved(
       Trees trees,
       Elements elements,
       TypeElement actor,
@@ -83,9 +94,14 @@ final class QueryProof {
             .map(it -> it.owner().canonicalName() + "." + it.name())
             .collect(Collectors.toSet());
     Set<String> proved = new HashSet<>();
+    Set<String> timeless = new HashSet<>();
     for (ActorModel.Method method : methods) {
       if (method.kind() == ActorMethod.Kind.QUERY) {
+        proof.mayVary = false;
         TreePath obstacle = proof.obstacleTo(method, actor, types);
+        if (obstacle == null && !proof.mayVary) {
+          timeless.add(method.name());
+        }
         if (obstacle == null
             || ValuesOnlyProof.holds(
                 trees, proof.membersOf(actor).toList(), values, method.name())) {
@@ -95,7 +111,7 @@ final class QueryProof {
         }
       }
     }
-    return proved;
+    return new Proved(proved, timeless);
   }
 
   private void addEnums(ValueType type) {
@@ -128,6 +144,7 @@ final class QueryProof {
     Set<String> seen = new HashSet<>();
     while (!called.isEmpty()) {
       String name = called.remove();
+      mayVary |= name.equals("now") || name.equals("random");
       for (ExecutableElement method :
           seen.add(name) ? methodsNamed(name).toList() : List.<ExecutableElement>of()) {
         if (obstacleIn(method, actor, called) instanceof TreePath obstacle) {
@@ -176,6 +193,11 @@ final class QueryProof {
     }
     // What the compiler gives a record or an enum.
     return trees.getTree(method.getEnclosingElement()) != null ? null : trees.getPath(actor);
+  }
+
+  /** Says that the query calls code which sees no state, but may read a clock. */
+  void callsUnreadCode() {
+    mayVary = true;
   }
 
   /** Whether the actor as a whole may be handed to the JDK, or to a codec. */

@@ -247,7 +247,9 @@ final class ReadingBody extends TreeScanner<Void, Void> {
       require(isVariable(array));
       filled.put(array.toString(), array);
     } else if (invocation.getMethodSelect() instanceof MemberSelectTree it) {
-      if (!seesNoState(invocation)) {
+      if (seesNoState(invocation)) {
+        proof.callsUnreadCode();
+      } else {
         call(it.getExpression(), it.getIdentifier().toString());
       }
     } else {

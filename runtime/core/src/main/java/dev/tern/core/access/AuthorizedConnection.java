@@ -63,6 +63,9 @@ public final class AuthorizedConnection implements CallerPeer {
 
   private VerifiedToken pass;
 
+  /** The latest lease that a service has begun under that token. */
+  private long renewable;
+
   /** Nearly every update of a connection has the same client number, so it is hashed once. */
   private long numberedAs;
 
@@ -107,6 +110,7 @@ public final class AuthorizedConnection implements CallerPeer {
       throw new Malformed("a renewed token names another subject; use a client for each subject");
     }
     pass = newer;
+    renewable = 0;
   }
 
   /**
@@ -149,6 +153,12 @@ public final class AuthorizedConnection implements CallerPeer {
   }
 
   private @Nullable CallMessage screenOne(CallMessage sent) {
+    if (sent instanceof CallMessage.Unwatch) {
+      return sent;
+    }
+    if (sent instanceof CallMessage.Renew renew) {
+      return mayRenew(renew.place().lease()) ? renew : null;
+    }
     if (!(sent instanceof Ask ask)) {
       throw new Malformed("only nodes may send " + sent.getClass().getSimpleName());
     }
@@ -171,10 +181,22 @@ public final class AuthorizedConnection implements CallerPeer {
       ask.decline(client, objection);
       return null;
     }
+    if (ask instanceof Await it
+        && it.place().number() == 1
+        && Role.SERVICE.isHeldBy(pass.identity())) {
+      renewable = it.place().lease();
+    }
     return scoped(ask);
   }
 
-  /** Each await earns one change at most, so a watch is judged anew for every value. */
+  /**
+   * A client whose lease is not renewed asks for each watch again, and is then judged and charged
+   * anew. So only a service may renew, and only what it began under the token that it has now.
+   */
+  private boolean mayRenew(long lease) {
+    return !lapsed() && lease == renewable;
+  }
+
   private @Nullable Answer objectionOfRules(Ask ask) {
     return switch (ask) {
       // Once its id is hashed with the subject, no host could tell that it had none.
@@ -318,13 +340,7 @@ public final class AuthorizedConnection implements CallerPeer {
       case Inquiry it -> new Inquiry(it.ticket(), it.receipt().withId(inward(it.receipt().id())));
       case Track it -> it.withClient(inward(CallId.numbered(it.client(), 0)).client());
       case Await it when scope.isShared() -> it;
-      case Await it ->
-          new Await(
-              it.watch(),
-              it.question(),
-              it.seen(),
-              Audience.of(CallerNames.of(pass.identity())),
-              it.askedMs());
+      case Await it -> it.withAudience(Audience.of(CallerNames.of(pass.identity())));
     };
   }
 

@@ -8,8 +8,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * What one connection's watches have taken from its player's allowance. A host is not told when a
- * watch ends, so each is charged for about as long as the host keeps it.
+ * What one connection's watches have taken from its player's allowance. His leases are never
+ * renewed, so a host keeps no watch for longer than it is charged.
  */
 final class WatchQuota {
   private record Key(long watch, WatchKey question) {}

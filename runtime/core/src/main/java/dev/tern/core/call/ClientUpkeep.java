@@ -8,7 +8,7 @@ public enum ClientUpkeep {
   /** Questions about receipts, and watches that are resumed on a new socket. */
   QUESTIONS(150, 10),
 
-  /** A Java client's requests for the next value of a watch, which also keep the watch alive. */
+  /** A Java client's messages that begin a watch, keep it, ask for more of its values or end it. */
   RENEWALS(1000, 5);
 
   private final int aSecond;

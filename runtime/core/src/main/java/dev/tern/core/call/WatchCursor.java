@@ -28,8 +28,11 @@ public record WatchCursor(
           Answer.Flaw.NOT_FOUND,
           "the actor is older than it was, after a restore or a promotion; start a new watch");
 
-  /** Half the least step of a cluster's floor. */
-  private static final long LEAST_LEAP = 1L << 27;
+  /** Less than any leap. */
+  private static final long LEAST_LEAP = 1L << 20;
+
+  /** No actor has had so many updates, and every floor lies above it. */
+  private static final long LEAST_FLOOR = 1L << 40;
 
   /** Whether a value with this mark is news to a watcher that has seen the other. */
   public boolean follows(WatchCursor seen) {
@@ -46,9 +49,7 @@ public record WatchCursor(
 
   /** Whether the actor may have leapt since the other mark, and so have left that behind. */
   public boolean mayHaveLeaptFrom(WatchCursor seen) {
-    return seen.version > 0
-        && (version - seen.version >= LEAST_LEAP
-            || (restores > seen.restores && version > Math.max(seen.version, LEAST_LEAP)));
+    return seen.version > 0 && version >= LEAST_FLOOR && version - seen.version >= LEAST_LEAP;
   }
 
   /** Whether a caller that has the other mark must hear of this one, if only to check its own. */

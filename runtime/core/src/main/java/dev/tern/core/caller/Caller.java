@@ -66,7 +66,9 @@ public final class Caller implements Tern {
     this.watched = new WatchedUpdates(loop, routes, courier, settings.deadlineMs());
     this.numbered = new NumberedUpdates(loop, routes, courier, watched, settings.maxTentative());
     this.ownStream = new UpdateStream(loop, numbered.client(), false);
-    this.watches = new ClientWatches(loop, routes, courier, (query, then) -> query(query, 0, then));
+    this.watches =
+        new ClientWatches(
+            loop, network, routes, courier.renewals, (query, then) -> query(query, 0, then));
     // In a turn of its own, because a doubt voiced in the middle of a call may change the routes.
     routes.onChange(() -> loop.execute(this::routesChanged));
     network.onDisconnect(
@@ -301,7 +303,7 @@ public final class Caller implements Tern {
           it.run()
               .forEach((id, end) -> watched.receive(new CallMessage.Verdict(it.actor(), id, end)));
       case CallMessage.Change change -> watches.receive(change);
-
+      case CallMessage.Renewed renewed -> watches.receive(renewed);
       default -> {}
     }
   }

@@ -128,10 +128,10 @@ public final class ActorEffects {
     this.agenda = new Reminders(post, id, room, this::remindersAreDue);
     this.expiry = new ActorExpiry(shard, type, id, agenda);
     this.timers = new ActorTimers(shard, activation, this::want);
-    this.leases = new PresenceLeases(post, type, agenda);
+    this.leases = new PresenceLeases(post, type, id, agenda);
     this.own =
         new OwnLetters(shard, id, seat, this, agenda, leases, expiry, mailbag, letterbox, dead);
-    this.presence = new ActorPresence(id, seat, agenda, leases, own);
+    this.presence = new ActorPresence(shard, id, seat, agenda, leases, own);
     this.newTrades = () -> new ActorTrades(post, type, activation, seat, this);
   }
 
@@ -219,11 +219,13 @@ public final class ActorEffects {
           shard.host().stats().add(HostStats.Event.ACTOR_DELETED);
           timers.clear();
           agenda.clear();
+          leases.cleared();
           expiry.deleted();
         }
         case Effect.Clearing _ -> {
           timers.clear();
           agenda.clear();
+          leases.cleared();
           seat.eventsWentBack();
         }
       }
@@ -283,9 +285,17 @@ public final class ActorEffects {
   /** Says that the shard's new owner has found the actor's mark. */
   public void resumed() {
     dead.enter();
+    reviewLeases();
     if (ticksHere() && !room.claim()) {
       // That turn ends by setting an alarm in the timer's place.
       remindersAreDue();
+    }
+  }
+
+  /** Sees to it that a lease of presence which has lost its holders is given a time. */
+  public void reviewLeases() {
+    if (agenda.hasHeldLeases()) {
+      want();
     }
   }
 
@@ -431,7 +441,9 @@ public final class ActorEffects {
 
   /** Whether the shard's next owner must wake the actor at once, even if it has no letters. */
   private boolean mustBeWoken() {
-    return (trades != null && trades.mayBeInSavedHeader()) || agenda.runsOnTimer();
+    return (trades != null && trades.mayBeInSavedHeader())
+        || agenda.runsOnTimer()
+        || agenda.hasHeldLeases();
   }
 
   private ActorTrades trades() {
@@ -455,6 +467,9 @@ public final class ActorEffects {
     dead.enter();
     mailbag.arrived();
     pursue();
+    if (agenda.hasHeldLeases()) {
+      shard.afterCommit(activation.pinned(this::want));
+    }
   }
 
   /**
@@ -464,6 +479,7 @@ public final class ActorEffects {
   public void doubt() {
     mailbag.doubt();
     dead.doubt();
+    leases.takeHeldAsOverdue();
     own.doubtOverdue();
     agenda.resetAlarm(1);
     pursue();
@@ -487,6 +503,7 @@ public final class ActorEffects {
     var moving = new Answer.Refused(Answer.Cause.TIMED_OUT, "the actor is moving; try again");
     letterbox.refuseAll(moving);
     presence.refuseAll(moving);
+    leases.letAllGo();
     dead.leave(moving);
     if (trades != null) {
       trades.retire(moving);
@@ -536,6 +553,7 @@ public final class ActorEffects {
       return;
     }
     boolean unsaved = mailbag.takeReplies() || rung;
+    unsaved |= leases.review();
     dead.listHeld(agenda);
     unsaved |= dead.obeyOrders(mailbag::add);
     if (unwritable != null) {

@@ -3,18 +3,21 @@ package dev.tern.core.effects;
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Malformed;
+import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
 import dev.tern.core.shard.CallAttempt;
+import dev.tern.core.shard.Shard;
 import dev.tern.core.state.Effect.Reminder;
 import dev.tern.core.state.Effect.Send;
 import dev.tern.core.state.LiveState;
-import dev.tern.core.state.StoredState;
 import java.util.ArrayDeque;
 import java.util.Queue;
 
-/** Takes the {@link PresenceReport}s of one actor: it lets newcomers join, and renews the rest. */
+/**
+ * Takes the {@link PresenceReport}s of one actor: it lets newcomers join, and notes who holds each
+ * lease.
+ */
 final class ActorPresence {
-  private static final Answer PRESENT = new Answer.Confirmed(0, StoredState.NO_BYTES);
   private static final Answer NOT_YET =
       new Answer.Refused(
           Answer.Cause.STORE_UNAVAILABLE,
@@ -22,6 +25,7 @@ final class ActorPresence {
 
   private record Arrival(CallAttempt attempt, PresenceReport report) {}
 
+  private final Shard shard;
   private final ActorId id;
   private final ActorEffects.Seat seat;
   private final Reminders agenda;
@@ -30,7 +34,13 @@ final class ActorPresence {
   private final Queue<Arrival> arrivals = new ArrayDeque<>(0);
 
   ActorPresence(
-      ActorId id, ActorEffects.Seat seat, Reminders agenda, PresenceLeases leases, OwnLetters own) {
+      Shard shard,
+      ActorId id,
+      ActorEffects.Seat seat,
+      Reminders agenda,
+      PresenceLeases leases,
+      OwnLetters own) {
+    this.shard = shard;
     this.id = id;
     this.seat = seat;
     this.agenda = agenda;
@@ -85,14 +95,25 @@ final class ActorPresence {
       String name = leases.nameFor(hooks, left);
       lease = agenda.find(name);
       if (lease == null) {
-        return join(hooks, name, left, report.silentMs());
+        return report.silentMs() == 0 ? join(hooks, name, left, report.hold()) : noted();
       }
     }
-    leases.renew(lease, report.silentMs());
-    return PRESENT;
+    if (report.silentMs() > 0) {
+      leases.release(lease, report.hold(), report.silentMs());
+    } else if (lease.phase() == Reminder.Phase.UNJOINED) {
+      return NOT_YET;
+    } else {
+      leases.hold(lease.name(), lease.letter(), report.hold());
+    }
+    return noted();
   }
 
-  private Answer join(ActorType.PresenceHooks hooks, String name, Send left, long silentMs) {
+  private Answer noted() {
+    return new Answer.Confirmed(
+        0, new Output(4).writeVarLong(shard.host().cluster().region()).toBytes());
+  }
+
+  private Answer join(ActorType.PresenceHooks hooks, String name, Send left, long hold) {
     if (!leases.hasRoomFor(left)) {
       return LiveState.TOO_MANY_EFFECTS;
     }
@@ -102,8 +123,8 @@ final class ActorPresence {
       return joined == null ? NOT_YET : joined;
     }
     if (!seat.live().ended()) {
-      leases.grant(name, left, silentMs);
+      leases.hold(name, left, hold);
     }
-    return PRESENT;
+    return noted();
   }
 }

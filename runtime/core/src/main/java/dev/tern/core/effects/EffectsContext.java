@@ -10,10 +10,16 @@ import dev.tern.core.state.Effect.Send;
 
 /** What the {@link ActorEffects} of all the actors of one shard share. */
 public record EffectsContext(
-    Shard shard, Catalog catalog, Tern caller, ReminderIndex alarms, DeadLetterIndex deadLetters) {
+    Shard shard,
+    Catalog catalog,
+    Tern caller,
+    ReminderIndex alarms,
+    PresenceHolds holds,
+    DeadLetterIndex deadLetters) {
   /** For a shard that this host has just opened. */
-  public EffectsContext(Shard shard, Catalog catalog, Tern caller, ReminderIndex alarms) {
-    this(shard, catalog, caller, alarms, new DeadLetterIndex());
+  public EffectsContext(
+      Shard shard, Catalog catalog, Tern caller, ReminderIndex alarms, PresenceHolds holds) {
+    this(shard, catalog, caller, alarms, holds, new DeadLetterIndex());
     shard.meta().noteExpiryTerms(catalog.types());
   }
 

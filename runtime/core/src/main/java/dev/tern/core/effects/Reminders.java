@@ -80,6 +80,11 @@ final class Reminders {
     return Collections.unmodifiableCollection(byTime);
   }
 
+  /** Those come last, and need no alarm. */
+  boolean hasHeldLeases() {
+    return !byTime.isEmpty() && byTime.last().phase() == Reminder.Phase.HELD;
+  }
+
   @Nullable Reminder find(String name) {
     return byName.get(name);
   }
@@ -220,7 +225,7 @@ final class Reminders {
     }
     if (!ticks.isEmpty() && room.claim()) {
       startTimer(Math.max(byTime.first().dueMs(), notBeforeMs));
-    } else if (!byTime.isEmpty()) {
+    } else if (!byTime.isEmpty() && byTime.first().phase() != Reminder.Phase.HELD) {
       if (!ticks.isEmpty()) {
         pullBackTicks(shard.host().regionClock().nowMs());
         shard.host().stats().add(HostStats.Event.TICK_PUT_AWAY);

@@ -91,7 +91,9 @@ final class HostDispatcher {
     this.meters = meters;
     this.intake = new AdmissionQueue(context.loop(), context.stats());
     this.arrivals = new ArrivalOrder(context.loop());
-    this.desk = new StandingQueries.Desk(catalog, this::receive, context.budgets().watched());
+    this.desk =
+        new StandingQueries.Desk(
+            context.loop(), catalog, this::receive, context.budgets().watched());
     ByteBudget unanswered = context.budgets().unanswered();
     this.ownAttempts =
         new OpenAttempts(context.loop(), context.stats(), CallMessage.REPLY_WITHIN_MS, unanswered);
@@ -102,6 +104,10 @@ final class HostDispatcher {
   void receive(Peer from, CallMessage message) {
     if (message instanceof CallMessage.Run run) {
       admitRun(from, run.calls());
+    } else if (message instanceof CallMessage.Renew renew) {
+      desk.leases().renew(from, renew);
+    } else if (message instanceof CallMessage.Unwatch unwatch) {
+      desk.leases().unwatch(from, unwatch);
     } else if (!(message instanceof CallMessage.Ask ask)) {
       caller.receive(message);
     } else if (tooLarge(ask)) {
@@ -219,16 +225,8 @@ final class HostDispatcher {
   }
 
   private void await(Peer from, CallMessage.Await await) {
-    slots
-        .at(await.actor().shard())
-        .enter(
-            openShard -> {
-              if (openShard == null) {
-                await.decline(from, StandingQueries.NOT_HERE);
-              } else {
-                openShard.topics(desk).await(await, from::send);
-              }
-            });
+    var enter = desk.leases().await(from, await);
+    slots.at(await.actor().shard()).enter(it -> enter.accept(it == null ? null : it.topics(desk)));
   }
 
   private void admit(

@@ -66,7 +66,7 @@ public sealed interface ShardMessage {
    */
   record Release(ActorId actor, CallId id, boolean atCopy, int hopsLeft) implements AboutActor {}
 
-  /** An await from a topic to the topic in its actor's region, or a change on the way back. */
+  /** What passes between a topic and the one in its actor's region, or a roll call of many. */
   record Watching(ActorId actor, CallMessage message) implements AboutActor {}
 
   /** The notes of any number of shards, whichever one its envelope names. */

@@ -8,6 +8,7 @@ import dev.tern.core.activation.Activations;
 import dev.tern.core.copy.InheritedReceipts;
 import dev.tern.core.effects.DeadLetterIndex;
 import dev.tern.core.effects.EffectsContext;
+import dev.tern.core.effects.PresenceHolds;
 import dev.tern.core.effects.ReminderIndex;
 import dev.tern.core.link.Backoff;
 import dev.tern.core.link.ShardMessage;
@@ -64,7 +65,13 @@ public final class Ownership {
     this.claims = new ShardClaims(shard);
     this.transfers = new HandoverProtocol(shard);
     this.forwarding = new CallForwarder(shard, this, transfers);
-    this.post = new EffectsContext(shard, catalog, caller, new ReminderIndex(shard, this::ring));
+    this.post =
+        new EffectsContext(
+            shard,
+            catalog,
+            caller,
+            new ReminderIndex(shard, this::ring),
+            new PresenceHolds(shard, actor -> visit(actor, OwnershipRecord::reviewLeases)));
     if (catalog.hasEffects() || shard.host().cluster().topology().schemas().hadEffects()) {
       post.alarms().resume();
     }
@@ -76,6 +83,10 @@ public final class Ownership {
 
   public ShardClaims claims() {
     return claims;
+  }
+
+  public PresenceHolds holds() {
+    return post.holds();
   }
 
   public DeadLetterIndex deadLetters() {

@@ -268,6 +268,12 @@ public final class OwnershipRecord extends Activation {
     }
   }
 
+  void reviewLeases() {
+    if (affairs() instanceof ActorEffects affairs) {
+      affairs.reviewLeases();
+    }
+  }
+
   void taskStorage(Consumer<TaskStorage> then) {
     if (resident != null) {
       then.accept(new OwnedTaskStorage(shard, this, resident));

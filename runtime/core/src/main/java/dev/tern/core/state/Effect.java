@@ -168,7 +168,9 @@ public sealed interface Effect {
       /** A lease of presence that has run out once, and ends when it does so again. */
       EXTENDED,
       /** A lease of presence that a restored state knows nothing of. */
-      UNJOINED;
+      UNJOINED,
+      /** A lease of presence that has a holder, and so no time. */
+      HELD;
 
       private static final Phase[] ALL = values();
     }

@@ -2,7 +2,7 @@ package dev.tern.core.watch;
 
 import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
-import dev.tern.core.call.Audience;
+import dev.tern.api.spi.Input;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.call.CallerNames;
 import dev.tern.core.call.WatchKey;
@@ -12,82 +12,128 @@ import dev.tern.core.port.Message;
 import dev.tern.core.port.Peer;
 import java.util.function.Consumer;
 
-/** Tells an actor, wherever it is, when this region's watchers of one question last showed life. */
+/**
+ * Tells an actor, wherever it is, when this region's watchers of one question come and go. In
+ * between, the shard's {@link RollCalls} keep its hold alive. It outlives its question until the
+ * actor has heard of the last one's going.
+ */
 final class PresenceReporter implements Peer {
-  /** A watcher asks again after each change, and at least twice in a lease. */
-  private static final long LEAST_GAP_MS = 1000;
+  private static final long RETRY_MS = 500;
 
-  private static final long RETRY_MS = 200;
+  /** By then the actor has ended the hold for its silence. */
+  private static final long LONGEST_GOODBYE_MS = 12_000;
 
-  /** One sign of life may be told many times, and seems to move by the delay of the messages. */
-  private static final long JITTER_MS = 50;
+  /** What the actor was last told, and has confirmed. */
+  private enum Told {
+    UNKNOWN,
+    PRESENT,
+    GONE
+  }
 
-  /** An older sign of life is not passed on, lest he who has gone should join again. */
-  private static final long NEWS_FOR_MS = 7000;
-
+  final long id;
+  final WatchKey question;
   private final StandingQueries topics;
-  private final WatchKey question;
   private final Consumer<Answer> onRejection;
   private String caller = "";
-  private long aliveAtMs = Long.MIN_VALUE;
-  private long toldAliveAtMs = Long.MIN_VALUE;
-  private long sentAtMs;
+  private boolean present;
 
-  /** From a report being sent to the end of the rest after it. */
+  /** The last sign of life of those who have gone, and when the last of them did. */
+  private long aliveAtMs = Long.MIN_VALUE;
+
+  private long goneAtMs;
+  private Told told = Told.GONE;
+
+  /** What the report under way tells. Unknown if none is, or if it has become outdated. */
+  private Told telling = Told.UNKNOWN;
+
+  /** From a report being sent to the end of any rest after it. */
   private boolean busy;
 
+  private int region;
+
   PresenceReporter(StandingQueries topics, WatchKey question, Consumer<Answer> onRejection) {
+    this.id = topics.shard.host().loop().random().nextLong();
     this.topics = topics;
     this.question = question;
     this.onRejection = onRejection;
   }
 
-  void heard(Audience audience) {
-    long atMs = nowMs() - audience.silentMs();
-    if (atMs > aliveAtMs) {
-      aliveAtMs = atMs;
-      caller = audience.first();
+  /** Where the actor has the hold. */
+  int region() {
+    return region;
+  }
+
+  void present(String watcher) {
+    if (!present) {
+      present = true;
+      caller = watcher;
       reportIfNews();
     }
+  }
+
+  /** One watcher has gone, or fallen silent, after this last sign of life. */
+  void gone(long lastAliveAtMs, boolean othersAreLeft) {
+    aliveAtMs = Math.max(aliveAtMs, lastAliveAtMs);
+    if (present && !othersAreLeft) {
+      present = false;
+      goneAtMs = nowMs();
+      telling = Told.UNKNOWN;
+      reportIfNews();
+    }
+  }
+
+  /** Says that the actor may have no hold of this reporter any more. */
+  void doubt() {
+    told = Told.UNKNOWN;
+    reportIfNews();
   }
 
   @Override
   public boolean send(Message message) {
     if (message instanceof CallMessage.Reply reply) {
-      switch (reply.answer()) {
-        case Answer.Rejected _, Answer.Invalid _ -> onRejection.accept(reply.answer());
-        case Answer.Confirmed _ -> rest(Math.max(0, sentAtMs + LEAST_GAP_MS - nowMs()));
-        default -> {
-          toldAliveAtMs = Long.MIN_VALUE;
-          rest(RETRY_MS);
-        }
-      }
+      topics.shard.host().loop().execute(() -> topics.shard.run(() -> answered(reply.answer())));
     }
     return true;
   }
 
+  private void answered(Answer answer) {
+    switch (answer) {
+      case Answer.Confirmed it when it.result() instanceof byte[] result -> {
+        region = new Input(result).readVarInt();
+        told = telling;
+        goOn();
+      }
+      case Answer.Rejected _, Answer.Invalid _ -> {
+        busy = false;
+        present = false;
+        told = Told.GONE;
+        onRejection.accept(answer);
+      }
+      default -> topics.shard.schedule(RETRY_MS, this::goOn);
+    }
+  }
+
+  private void goOn() {
+    busy = false;
+    reportIfNews();
+  }
+
   private void reportIfNews() {
     long nowMs = nowMs();
-    if (busy || aliveAtMs <= toldAliveAtMs + JITTER_MS || nowMs - aliveAtMs > NEWS_FOR_MS) {
+    Told truth = present ? Told.PRESENT : Told.GONE;
+    topics.rollCalls.list(this, present && told == Told.PRESENT);
+    if (busy || told == truth || (!present && nowMs - goneAtMs > LONGEST_GOODBYE_MS)) {
       return;
     }
     busy = true;
-    sentAtMs = nowMs;
-    toldAliveAtMs = aliveAtMs;
+    told = Told.UNKNOWN;
+    telling = truth;
+    long silentMs = present ? 0 : Math.max(1, nowMs - aliveAtMs);
     byte[] report =
-        new PresenceReport(question.method(), question.arguments(), nowMs - aliveAtMs).toBytes();
+        new PresenceReport(question.method(), question.arguments(), id, silentMs).toBytes();
     String name = CallerNames.isPlayer(caller) ? caller : CallerNames.ofWatch(question.arguments());
     WatchKey asked = new WatchKey(question.actor(), LetterBatch.METHOD, View.LATEST, report);
     topics.desk.door.accept(this, asked.call().withCaller(name));
-  }
-
-  private void rest(long restMs) {
-    topics.shard.schedule(
-        restMs,
-        () -> {
-          busy = false;
-          reportIfNews();
-        });
   }
 
   private long nowMs() {

@@ -2,6 +2,7 @@ package dev.tern.core.watch;
 
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
+import dev.tern.core.call.AnswerCodec;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,10 @@ record QueryResult(Answer answer, long version, long digest) {
           new QueryResult(it, it.version(), digest(it.result(), true, it.staleMs() > 0));
       default -> null;
     };
+  }
+
+  boolean isStale() {
+    return AnswerCodec.basisOf(answer) instanceof Answer.Basis it && it.staleMs() > 0;
   }
 
   /** Players choose much of a result, and with a weaker hash could hide a change from others. */

@@ -263,6 +263,11 @@ public final class GuardedType<A> implements ActorType<A> {
   }
 
   @Override
+  public boolean isTimeless(int methodId) {
+    return type.isTimeless(methodId);
+  }
+
+  @Override
   public boolean onlyReads(int methodId) {
     return type.onlyReads(methodId);
   }

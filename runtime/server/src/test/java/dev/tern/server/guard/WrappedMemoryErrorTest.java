@@ -107,7 +107,7 @@ class WrappedMemoryErrorTest {
   private static @Nullable Object usual(String method) {
     return switch (method) {
       case "create", "readState" -> "an actor";
-      case "alwaysReadsBack", "onlyReads" -> false;
+      case "alwaysReadsBack", "onlyReads", "isTimeless" -> false;
       default -> null;
     };
   }

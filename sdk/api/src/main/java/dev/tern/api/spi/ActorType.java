@@ -128,6 +128,11 @@ public interface ActorType<A> {
     return false;
   }
 
+  /** Whether the compiler proved that a query's result depends only on the state and arguments. */
+  default boolean isTimeless(int methodId) {
+    return false;
+  }
+
   /**
    * Whether this thread's last {@link #invoke} is known to have changed no object. Only a node can
    * tell.

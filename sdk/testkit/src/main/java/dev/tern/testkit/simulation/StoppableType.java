@@ -119,6 +119,11 @@ final class StoppableType<A> implements ActorType<A> {
   }
 
   @Override
+  public boolean isTimeless(int methodId) {
+    return plain.isTimeless(methodId);
+  }
+
+  @Override
   public boolean onlyReads(int methodId) {
     return plain.onlyReads(methodId);
   }

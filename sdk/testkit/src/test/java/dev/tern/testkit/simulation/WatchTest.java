@@ -119,7 +119,7 @@ final class WatchTest {
   }
 
   @Test
-  void aWatcherThatHasStoppedIsSentOneChangeAndThenTheLatest() {
+  void aWatcherThatHasStoppedIsSentOneWindowAndThenTheLatest() {
     append(west, 1);
     SimClient slow = scenario.newClientInWest();
     List<Reading<Sight>> seen = watchSingle(slow);
@@ -131,7 +131,9 @@ final class WatchTest {
     }
     scenario.world.runForMs(1500);
 
-    assertThat(seen).extracting(Reading::version).containsExactly(1L, 2L, 20L);
+    assertThat(seen)
+        .extracting(Reading::version)
+        .containsExactly(1L, 2L, 3L, 4L, 5L, 6L, 7L, 8L, 9L, 10L, 11L, 12L, 13L, 14L, 15L, 16L, 20L);
   }
 
   @Test

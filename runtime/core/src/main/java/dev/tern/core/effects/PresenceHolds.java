@@ -1,0 +1,168 @@
+package dev.tern.core.effects;
+
+import dev.tern.core.ActorId;
+import dev.tern.core.Check;
+import dev.tern.core.call.LeasePlace;
+import dev.tern.core.port.Loop;
+import dev.tern.core.shard.Shard;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Who holds the {@link PresenceLeases} of one shard's actors, in this epoch. A <i>hold</i> stands
+ * for the watchers of one query in one region. It lasts while that region names it in its roll
+ * calls, for which no actor is woken and nothing is saved.
+ *
+ * <p>If an actor is known here, so is each of its held leases. If it is not, none has a holder.
+ */
+public final class PresenceHolds {
+  /** Outlasts a lost roll call, and ends before a lease would have run out for the first time. */
+  public static final long SILENCE_MS = 7000;
+
+  private static final long SWEEP_MS = 1500;
+
+  private static final class Lease {
+    final ActorId actor;
+    final String name;
+    int holds;
+
+    /** The last sign of life of those who have let go. */
+    long aliveAtMs = Long.MIN_VALUE;
+
+    Lease(ActorId actor, String name) {
+      this.actor = actor;
+      this.name = name;
+    }
+  }
+
+  private static final class Hold {
+    final Lease lease;
+    long heardAtMs;
+
+    Hold(Lease lease) {
+      this.lease = lease;
+    }
+  }
+
+  private final Shard shard;
+  private final Loop loop;
+  private final Consumer<ActorId> wake;
+
+  /** The longest silent comes first. */
+  private final Long2ObjectLinkedOpenHashMap<Hold> holds = new Long2ObjectLinkedOpenHashMap<>(2);
+
+  private final Map<ActorId, Map<String, Lease>> byActor = new HashMap<>(0);
+
+  /** The actors that have yet to hear that some lease has lost its last hold. */
+  private final Set<ActorId> untold = new LinkedHashSet<>(0);
+
+  private boolean sweeping;
+
+  /** {@code wake} has an actor call {@link #takeReleased} soon, if it can. */
+  public PresenceHolds(Shard shard, Consumer<ActorId> wake) {
+    this.shard = shard;
+    this.loop = shard.host().loop();
+    this.wake = wake;
+  }
+
+  /** Takes a sign of life of a hold, and says whether there is such a one. */
+  public boolean confirm(long id) {
+    Hold hold = holds.getAndMoveToLast(id);
+    if (hold != null && isCurrent(hold)) {
+      hold.heardAtMs = loop.millis();
+      return true;
+    }
+    holds.remove(id);
+    return false;
+  }
+
+  boolean knows(ActorId actor) {
+    return byActor.containsKey(actor);
+  }
+
+  void hold(ActorId actor, String name, long id) {
+    if (!confirm(id)) {
+      Hold hold =
+          new Hold(
+              byActor
+                  .computeIfAbsent(actor, _ -> new LinkedHashMap<>(2))
+                  .computeIfAbsent(name, _ -> new Lease(actor, name)));
+      hold.lease.holds++;
+      hold.heardAtMs = loop.millis();
+      holds.put(id, hold);
+      sweepLater();
+    }
+  }
+
+  /** Ends a hold of a held lease, if it has not ended, and notes its last sign of life. */
+  void release(ActorId actor, String name, long id, long silentMs) {
+    Lease lease = byActor.getOrDefault(actor, Map.of()).get(name);
+    Check.that(lease != null, "a held lease of presence has no holder");
+    lease.aliveAtMs = Math.max(lease.aliveAtMs, loop.millis() - silentMs);
+    if (holds.remove(id) instanceof Hold hold) {
+      letGo(hold);
+    }
+  }
+
+  /** For how long each lease that has lost its last hold has been silent, by its name. */
+  Map<String, Long> takeReleased(ActorId actor) {
+    if (!untold.remove(actor)) {
+      return Map.of();
+    }
+    Map<String, Long> released = new LinkedHashMap<>();
+    Map<String, Lease> leases = byActor.get(actor);
+    for (Lease lease : List.copyOf(leases.values())) {
+      if (lease.holds == 0) {
+        released.put(lease.name, loop.millis() - lease.aliveAtMs);
+        leases.remove(lease.name);
+      }
+    }
+    if (leases.isEmpty()) {
+      byActor.remove(actor);
+    }
+    return released;
+  }
+
+  /** Its holders learn of that at their next roll call, and report again. */
+  void forget(ActorId actor) {
+    untold.remove(actor);
+    if (byActor.remove(actor) instanceof Map<String, Lease> leases) {
+      leases.values().forEach(it -> it.holds = 0);
+    }
+  }
+
+  private static boolean isCurrent(Hold hold) {
+    return hold.lease.holds > 0;
+  }
+
+  private void letGo(Hold hold) {
+    if (isCurrent(hold) && --hold.lease.holds == 0) {
+      untold.add(hold.lease.actor);
+    }
+  }
+
+  private void sweepLater() {
+    if (!sweeping && !(holds.isEmpty() && untold.isEmpty())) {
+      sweeping = true;
+      loop.schedule(LeasePlace.inRoundsNanos(SWEEP_MS, loop.nanos()), () -> shard.run(this::sweep));
+    }
+  }
+
+  private void sweep() {
+    sweeping = false;
+    long nowMs = loop.millis();
+    while (!holds.isEmpty() && nowMs - holds.get(holds.firstLongKey()).heardAtMs > SILENCE_MS) {
+      Hold silent = holds.removeFirst();
+      silent.lease.aliveAtMs = Math.max(silent.lease.aliveAtMs, silent.heardAtMs);
+      letGo(silent);
+    }
+    List.copyOf(untold).forEach(wake);
+    sweepLater();
+  }
+}

@@ -1,0 +1,212 @@
+package dev.tern.core.watch;
+
+import dev.tern.core.call.CallMessage;
+import dev.tern.core.call.CallMessage.Await;
+import dev.tern.core.call.CallMessage.Change;
+import dev.tern.core.call.LeasePlace;
+import dev.tern.core.effects.PresenceHolds;
+import dev.tern.core.port.Loop;
+import dev.tern.core.port.Peer;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The leases that callers keep with one host. A watch lasts as long as its lease, so a quiet one
+ * costs no message.
+ *
+ * <p>A renewal is confirmed only while every message of the lease has come, once and in order, and
+ * each of its watches is in its shard. Otherwise the caller starts another lease, and asks for all
+ * its watches again. So both ends agree on what is watched, or soon will.
+ */
+public final class CallerLeases {
+  private static final long SWEEP_MS = 500;
+
+  /** A watch that is closed counts as silent for this long, so that {@code left} is never late. */
+  private static final long GOODBYE_MS = 1000;
+
+  private final Loop loop;
+
+  /** The longest unrenewed comes first. None is empty. */
+  private final Long2ObjectLinkedOpenHashMap<Lease> leases = new Long2ObjectLinkedOpenHashMap<>();
+
+  private boolean sweeping;
+
+  CallerLeases(Loop loop) {
+    this.loop = loop;
+  }
+
+  /** Takes a request, and returns what is to be done with its shard, or with none. */
+  public Consumer<@Nullable StandingQueries> await(Peer from, Await await) {
+    Lease lease = leases.get(await.place().lease());
+    if (lease == null) {
+      lease = new Lease(await.place().lease(), from);
+      leases.put(lease.id, lease);
+      sweepLater();
+    }
+    lease.take(from, await.place());
+    Leased watcher = lease.watchers.get(await.watch());
+    if (watcher == null || !watcher.question.equals(await.question())) {
+      watcher = new Leased(lease, await);
+      if (lease.watchers.put(watcher.id, watcher) instanceof Leased replaced) {
+        replaced.close();
+      }
+    }
+    lease.entering++;
+    Leased asking = watcher;
+    return topics -> asking.enter(topics, await);
+  }
+
+  public void unwatch(Peer from, CallMessage.Unwatch unwatch) {
+    if (leases.get(unwatch.place().lease()) instanceof Lease lease) {
+      lease.take(from, unwatch.place());
+      if (lease.watchers.get(unwatch.watch()) instanceof Leased watcher) {
+        watcher.close();
+      }
+    }
+  }
+
+  public void renew(Peer from, CallMessage.Renew renew) {
+    Lease lease = leases.get(renew.place().lease());
+    if (lease == null) {
+      return;
+    }
+    lease.take(from, renew.place());
+    if (!lease.broken && lease.entering == 0) {
+      leases.getAndMoveToLast(lease.id);
+      lease.renewedAtMs = loop.millis();
+      from.send(new CallMessage.Renewed(lease.nextPlace()));
+      if (lease.silent) {
+        lease.silent = false;
+        lease.reviewPresence();
+      }
+    }
+  }
+
+  private void sweepLater() {
+    if (!sweeping && !leases.isEmpty()) {
+      sweeping = true;
+      loop.schedule(LeasePlace.inRoundsNanos(SWEEP_MS, loop.nanos()), this::sweep);
+    }
+  }
+
+  private void sweep() {
+    long nowMs = loop.millis();
+    List<Lease> unrenewed = new ArrayList<>();
+    for (Lease lease : leases.values()) {
+      if (nowMs - lease.renewedAtMs <= PresenceHolds.SILENCE_MS) {
+        break;
+      }
+      unrenewed.add(lease);
+    }
+    for (Lease lease : unrenewed) {
+      if (!lease.silent) {
+        lease.silent = true;
+        lease.reviewPresence();
+      }
+      if (nowMs - lease.renewedAtMs > Await.FORGOTTEN_AFTER_MS) {
+        List.copyOf(lease.watchers.values()).forEach(Leased::close);
+      }
+    }
+    sweeping = false;
+    sweepLater();
+  }
+
+  private final class Lease {
+    final long id;
+    final Long2ObjectLinkedOpenHashMap<Leased> watchers = new Long2ObjectLinkedOpenHashMap<>(2);
+    Peer caller;
+    long renewedAtMs = loop.millis();
+    long received;
+    long sent;
+
+    /** How many requests wait for their shard to open. */
+    int entering;
+
+    /** Whether the caller may believe in other watches than these. That is never undone. */
+    boolean broken;
+
+    /** Whether it has gone unrenewed for so long that nobody is present by it. */
+    boolean silent;
+
+    Lease(long id, Peer caller) {
+      this.id = id;
+      this.caller = caller;
+    }
+
+    void take(Peer from, LeasePlace place) {
+      caller = from;
+      broken |= place.number() != ++received;
+    }
+
+    LeasePlace nextPlace() {
+      return new LeasePlace(id, ++sent);
+    }
+
+    void reviewPresence() {
+      for (Leased watcher : List.copyOf(watchers.values())) {
+        if (watcher.topic != null) {
+          watcher.topic.reviewPresence(watcher);
+        }
+      }
+    }
+  }
+
+  private final class Leased extends Watcher {
+    final Lease lease;
+
+    Leased(Lease lease, Await first) {
+      super(first);
+      this.lease = lease;
+    }
+
+    void enter(@Nullable StandingQueries topics, Await await) {
+      if (lease.watchers.get(id) == this) {
+        if (topics != null) {
+          topics.await(this, await, await.audience());
+        } else {
+          send(Change.ending(id, StandingQueries.NOT_HERE));
+          close();
+        }
+      }
+      lease.entering--;
+    }
+
+    void close() {
+      leave(isPresent() ? loop.millis() - GOODBYE_MS : aliveAtMs());
+    }
+
+    @Override
+    void send(Change change) {
+      lease.caller.send(change.at(lease.nextPlace()));
+    }
+
+    @Override
+    void dropped() {
+      if (lease.watchers.remove(id, this) && lease.watchers.isEmpty()) {
+        leases.remove(lease.id, lease);
+      }
+    }
+
+    /** Its caller has left the lease, unless the other watcher came of a message that was late. */
+    @Override
+    void replaced() {
+      lease.broken = true;
+      super.replaced();
+    }
+
+    @Override
+    boolean isPresent() {
+      return !lease.silent && audience != null && audience.silentMs() == 0;
+    }
+
+    @Override
+    long aliveAtMs() {
+      return audience != null && audience.silentMs() == 0
+          ? Math.max(lease.renewedAtMs, heardAtMs)
+          : super.aliveAtMs();
+    }
+  }
+}
