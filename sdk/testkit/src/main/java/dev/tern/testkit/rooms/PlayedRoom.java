@@ -3,7 +3,7 @@ package dev.tern.testkit.rooms;
 import dev.tern.api.Events;
 import dev.tern.api.Tern;
 import dev.tern.api.View;
-import dev.tern.api.Watch;
+import dev.tern.api.spi.Request;
 import dev.tern.testkit.cluster.SimRegion;
 import dev.tern.testkit.rooms.RoomChronicle.Happening;
 import java.util.ArrayList;
@@ -12,28 +12,43 @@ import java.util.concurrent.CompletableFuture;
 
 /** One room as its players reach it, and what they have done and heard there. */
 final class PlayedRoom {
+  private static final long OPEN = Long.MAX_VALUE / 2;
+
   /** One watch of presence. Its times are by the wall clock. */
   static final class Visit {
     final String player;
     final SimRegion from;
     final long beganMs;
-    final Watch watch;
-    long endedMs = Long.MAX_VALUE / 2;
+    final Runnable close;
 
-    Visit(String player, SimRegion from, long beganMs, Watch watch) {
+    /** When it was closed, or its player or his gateway fell silent. */
+    long endedMs = OPEN;
+
+    /** For a player who fell silent, by when his gateway has said so. */
+    long noticedMs;
+
+    Visit(String player, SimRegion from, long beganMs, Runnable close) {
       this.player = player;
       this.from = from;
       this.beganMs = beganMs;
-      this.watch = watch;
+      this.close = close;
+    }
+
+    boolean hasEnded() {
+      return endedMs != OPEN;
     }
   }
 
   final String key;
-  final SimRegion home;
+  SimRegion home;
   final boolean isMulti;
   final List<Visit> visits = new ArrayList<>();
   final List<List<Happening>> followed = new ArrayList<>();
   boolean moves;
+
+  /** Whether its first region leaves the cluster. */
+  boolean isEvacuated;
+
   boolean ticks;
   boolean changesItsHour;
 
@@ -51,12 +66,18 @@ final class PlayedRoom {
   }
 
   Visit attend(SimRegion from, String player, long nowMs) {
-    Watch watch =
-        isMulti
-            ? multi(from).watching().attend(player, _ -> {})
-            : single(from).watching().attend(player, _ -> {});
-    visits.add(new Visit(player, from, nowMs, watch));
-    return visits.getLast();
+    return note(new Visit(player, from, nowMs, client(from).watch(attendance(player), _ -> {})));
+  }
+
+  Request attendance(String player) {
+    return isMulti
+        ? MultiRoomRef.Requests.attend(key, player)
+        : SingleRoomRef.Requests.attend(key, player);
+  }
+
+  Visit note(Visit visit) {
+    visits.add(visit);
+    return visit;
   }
 
   void follow(SimRegion from) {

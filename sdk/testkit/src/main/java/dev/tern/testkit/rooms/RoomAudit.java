@@ -41,9 +41,9 @@ record RoomAudit(PlayedRoom room, List<Happening> log, List<Trouble> troubles, l
           turn);
     }
     for (PlayedRoom.Visit visit : visits) {
-      long goneByMs = visit.endedMs + 12_000 + SLACK_MS;
+      long goneByMs = goneByMs(visit);
       boolean isLast =
-          visits.stream().noneMatch(it -> it.beganMs < goneByMs && it.endedMs > visit.endedMs);
+          visits.stream().noneMatch(it -> it.beganMs < goneByMs && goneByMs(it) > goneByMs);
       if (isLast && goneByMs < endMs && !troubled(visit.endedMs, goneByMs, _ -> true)) {
         require("LeaversGo", !isPresent(turns, goneByMs), player + " at " + goneByMs);
       }
@@ -88,9 +88,17 @@ record RoomAudit(PlayedRoom room, List<Happening> log, List<Trouble> troubles, l
         "it was paid at " + paid + " for " + dueMs);
   }
 
+  /**
+   * A room that moves before it has heard of a silence waits for its watchers, as after a fault.
+   */
+  private long goneByMs(PlayedRoom.Visit visit) {
+    long afterAMoveMs = room.moves || room.isEvacuated ? visit.noticedMs + 7500 : 0;
+    return Math.max(visit.endedMs + 12_000, afterAMoveMs) + SLACK_MS;
+  }
+
   /** No fault excuses the leave of one who watches in the actor's own region. */
   private boolean keepsHimAt(PlayedRoom.Visit visit, long atMs) {
-    boolean mayBeAbroad = room.moves || !visit.from.equals(room.home);
+    boolean mayBeAbroad = room.moves || room.isEvacuated || !visit.from.equals(room.home);
     Predicate<Trouble> cutsOff =
         it ->
             it.reach == Reach.OTHER_REGIONS

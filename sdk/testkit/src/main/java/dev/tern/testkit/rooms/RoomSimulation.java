@@ -1,6 +1,7 @@
 package dev.tern.testkit.rooms;
 
 import dev.tern.core.caller.CallerSettings;
+import dev.tern.core.directory.Topology.Standing;
 import dev.tern.core.schema.Catalog;
 import dev.tern.core.shard.HostStats;
 import dev.tern.testkit.cluster.RegionShape;
@@ -9,6 +10,7 @@ import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.cluster.SimRegion;
 import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.invariant.Violation;
+import dev.tern.testkit.probe.SingleProbeType;
 import dev.tern.testkit.rooms.RoomAudit.Reach;
 import dev.tern.testkit.rooms.RoomChronicle.Happening;
 import dev.tern.testkit.simulation.SeedReport;
@@ -22,7 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One seed: players come and go in rooms that tick, trade, move and pay out, while one fault
- * follows another. Many faults outlast a lease of presence.
+ * follows another. Many faults outlast a lease of presence. Half of the players come through
+ * gateways, which die, and some of those fall silent. A build may be deployed, and a region leave.
  */
 public final class RoomSimulation {
   private static final List<String> REGIONS = List.of("virginia", "frankfurt", "sydney");
@@ -41,19 +44,26 @@ public final class RoomSimulation {
   private final SimCluster cluster;
   private final List<PlayedRoom> rooms = new ArrayList<>();
   private final List<RoomAudit.Trouble> troubles = new ArrayList<>();
+  private final List<RoomGateway> gateways = new ArrayList<>();
+
+  /** Players are in these. Any other region only has rooms, and will leave. */
+  private final List<SimRegion> lasting;
+
   private final long wallOffsetMs;
   private long payoutMs;
   private boolean playing = true;
 
   private RoomSimulation(World world) {
     this.world = world;
-    Catalog catalog = new Catalog(List.of(SingleRoomType.INSTANCE, MultiRoomType.INSTANCE));
+    Catalog catalog = GuestWorkload.beside(List.of());
     cluster = new SimCluster(world, catalog, Wiring.DIRECT);
     for (String name : REGIONS.subList(0, world.random().nextInt(2, 4))) {
       cluster
           .start(new RegionShape(name, world.chance(0.6) ? 1 : 3, 1, 1, 64 << 20))
           .connect(CallerSettings.defaults());
     }
+    lasting = cluster.regions().subList(0, world.chance(0.3) ? 2 : cluster.regions().size());
+    lasting.forEach(it -> gateways.add(new RoomGateway(it)));
     wallOffsetMs =
         cluster.regions().getFirst().clients().getFirst().process().newLoop().wallMs()
             - world.millis();
@@ -82,8 +92,15 @@ public final class RoomSimulation {
     keepPlaying();
     world.runForMs(world.random().nextInt(10_000));
     for (int i = world.random().nextInt(1, 3); i > 0; i--) {
-      fault();
+      if (world.chance(0.15)) {
+        deploy();
+      } else {
+        fault();
+      }
       world.runForMs(world.random().nextInt(LEAST_CALM_MS, 2 * LEAST_CALM_MS));
+    }
+    if (lasting.size() < cluster.regions().size()) {
+      evacuate(cluster.regions().getLast());
     }
     playing = false;
     world.runForMs(20_000);
@@ -97,21 +114,29 @@ public final class RoomSimulation {
     room.ticks = world.chance(0.3);
     room.changesItsHour = world.chance(0.5);
     await(room.create());
+    room.isEvacuated = !lasting.contains(room.home);
+    room.home = room.isEvacuated ? lasting.getFirst() : room.home;
     room.attend(room.home, HOST, nowMs());
-    room.follow(any(cluster.regions()));
+    room.follow(any(lasting));
     rooms.add(room);
   }
 
   private void keepPlaying() {
     if (playing) {
-      step(any(rooms), any(cluster.regions()));
+      step(any(rooms), any(lasting));
       world.after(world.random().nextLong(400 * World.MS), this::keepPlaying);
     }
   }
 
   private void step(PlayedRoom room, SimRegion from) {
     double draw = world.random().nextDouble();
-    if (draw < 0.15) {
+    if (draw < 0.005) {
+      replaceGateway();
+    } else if (draw < 0.01) {
+      any(gateways).pause(world.random().nextInt(1000));
+    } else if (draw < 0.08) {
+      attendThrough(any(gateways), room, any(PLAYERS));
+    } else if (draw < 0.15) {
       PlayedRoom.Visit visit = room.attend(from, any(PLAYERS), nowMs());
       world.after(world.random().nextLong(40_000 * World.MS), () -> leave(visit));
     } else if (draw < 0.17) {
@@ -126,10 +151,71 @@ public final class RoomSimulation {
   }
 
   private void leave(PlayedRoom.Visit visit) {
-    if (playing) {
+    if (playing && !visit.hasEnded()) {
       visit.endedMs = nowMs();
-      visit.watch.close();
+      visit.close.run();
     }
+  }
+
+  private void attendThrough(RoomGateway gateway, PlayedRoom room, String player) {
+    PlayedRoom.Visit visit = gateway.attend(room, player, nowMs());
+    Runnable end = world.chance(0.5) ? () -> leave(visit) : () -> fallSilent(visit);
+    world.after(world.random().nextLong(40_000 * World.MS), end);
+  }
+
+  private void fallSilent(PlayedRoom.Visit visit) {
+    if (playing && !visit.hasEnded()) {
+      world.count("rooms: a player fell silent");
+      visit.endedMs = nowMs();
+      visit.noticedMs = nowMs() + 2 * RoomGateway.PING_MS + 500;
+    }
+  }
+
+  /** Most of its players are soon back at another. */
+  private void replaceGateway() {
+    RoomGateway dead = any(gateways);
+    gateways.set(gateways.indexOf(dead), new RoomGateway(dead.region));
+    world.count("rooms: a gateway died");
+    dead.kill()
+        .forEach(
+            (visit, room) -> {
+              if (!visit.hasEnded() && world.chance(0.7)) {
+                world.after(
+                    world.random().nextLong(5000 * World.MS),
+                    () -> attendThrough(any(gateways), room, visit.player));
+              }
+              if (!visit.hasEnded() || visit.noticedMs > nowMs()) {
+                // If he was silent, that is now never told.
+                visit.endedMs = nowMs();
+              }
+            });
+  }
+
+  /** The new build has another schema, so each lease gets another name. */
+  private void deploy() {
+    cluster.deploy(GuestWorkload.beside(List.of(SingleProbeType.INSTANCE)));
+    world.count("rooms: a deploy");
+    for (SimNode node : cluster.nodes()) {
+      long fromMs = nowMs();
+      node.stop();
+      world.runUntil(() -> !node.process().alive(), 5000);
+      node.crash();
+      node.start();
+      require(cluster.awaitReady(PATIENCE_MS), node.name() + " did not take a build");
+      Reach reach = node.region().nodes().size() > 1 ? Reach.ONE_NODE : Reach.ALL_NODES;
+      troubles.add(new RoomAudit.Trouble(node.region(), reach, fromMs, nowMs()));
+    }
+  }
+
+  private void evacuate(SimRegion leaver) {
+    world.count("rooms: a region left");
+    for (long untilMs = world.millis() + 5 * PATIENCE_MS; !leaver.is(Standing.LEFT); ) {
+      require(world.millis() < untilMs, leaver.name() + " did not leave");
+      any(leaver.nodes()).requestLeave(lasting.getFirst().name());
+      world.runForMs(1000);
+    }
+    leaver.destroy();
+    world.runForMs(LEAST_CALM_MS);
   }
 
   private void trade() {

@@ -11,7 +11,14 @@ final class RoomSimulationTest {
     SeedBatch seeds = SeedBatch.runUntil(seed -> RoomSimulation.run(seed, null), 40, 1, _ -> true);
 
     assertThat(seeds.failures()).as("./tern sim --kind rooms --seed N").isEmpty();
-    assertThat(seeds.reached()).contains("rooms: LEFT", "rooms: TICKED", "rooms: PAID");
+    assertThat(seeds.reached())
+        .contains(
+            "rooms: LEFT",
+            "rooms: TICKED",
+            "rooms: PAID",
+            "rooms: a gateway died",
+            "rooms: a player fell silent",
+            "rooms: a deploy");
   }
 
   @Test

@@ -4,6 +4,7 @@ import dev.tern.core.cluster.StoredRegion;
 import dev.tern.core.directory.Location;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.directory.Topology.Standing;
+import dev.tern.core.schema.Catalog;
 import dev.tern.core.store.StoppedStore;
 import dev.tern.recovery.Backup;
 import dev.tern.recovery.BackupFolder;
@@ -64,6 +65,7 @@ final class DisasterScript {
   }
 
   private final World world;
+  private final Catalog build;
   private final List<SimDeployment> deployments = new ArrayList<>();
   private final RecoveryWorkload workload;
   private final List<TakenBackup> backups = new ArrayList<>();
@@ -80,7 +82,8 @@ final class DisasterScript {
   private boolean heirLeavesEarly;
   private boolean needsSameBackups;
 
-  DisasterScript(World world) {
+  DisasterScript(World world, Catalog build) {
+    this.build = build;
     this.world = world;
     this.workload = new RecoveryWorkload(world, this::current);
   }
@@ -125,7 +128,8 @@ final class DisasterScript {
   }
 
   private void found(int formerRegions, int regions) {
-    deployments.add(new SimDeployment(world, "cluster-" + deployments.size(), formerRegions));
+    deployments.add(
+        new SimDeployment(world, build, "cluster-" + deployments.size(), formerRegions));
     int first = world.random().nextInt(2);
     NAMES.subList(first, first + regions).forEach(current()::join);
     if (formerRegions > 0) {

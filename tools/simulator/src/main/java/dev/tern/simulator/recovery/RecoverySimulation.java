@@ -1,15 +1,19 @@
 package dev.tern.simulator.recovery;
 
 import dev.tern.api.View;
+import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Answer;
 import dev.tern.core.directory.Topology.Standing;
+import dev.tern.core.schema.Catalog;
 import dev.tern.core.shard.HostStats;
 import dev.tern.simulator.recovery.RecoveryWorkload.Repeatable;
 import dev.tern.simulator.recovery.RecoveryWorkload.SentCall;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.invariant.Violation;
+import dev.tern.testkit.probe.MultiProbeType;
 import dev.tern.testkit.probe.SingleProbeType;
+import dev.tern.testkit.rooms.GuestWorkload;
 import dev.tern.testkit.simulation.FeedConsumer;
 import dev.tern.testkit.simulation.SeedReport;
 import dev.tern.testkit.world.World;
@@ -36,11 +40,16 @@ public final class RecoverySimulation {
   private final World world;
   private final DisasterScript script;
   private final RecoveryWorkload workload;
+  private final @Nullable GuestWorkload guests;
   private @Nullable FeedConsumer feed;
 
   private RecoverySimulation(long seed) {
     this.world = new World(seed);
-    this.script = new DisasterScript(world);
+    List<ActorType<?>> probes = List.of(SingleProbeType.INSTANCE, MultiProbeType.INSTANCE);
+    boolean hasGuests = seed % 4 == 2;
+    this.script =
+        new DisasterScript(world, hasGuests ? GuestWorkload.beside(probes) : new Catalog(probes));
+    this.guests = hasGuests ? new GuestWorkload(world, this::survivingClients) : null;
     this.workload = script.workload();
   }
 
@@ -56,6 +65,9 @@ public final class RecoverySimulation {
       simulation.script.run();
       simulation.settle();
       simulation.checkFeed();
+      if (simulation.guests != null) {
+        simulation.guests.audit();
+      }
       simulation.check();
     } catch (RuntimeException | AssertionError | StackOverflowError e) {
       failure = e;
@@ -65,6 +77,11 @@ public final class RecoverySimulation {
       counters.put("host: " + event, simulation.count(event));
     }
     return new SeedReport(seed, failure, world.digest(), world.millis(), world.turns(), counters);
+  }
+
+  private List<SimClient> survivingClients() {
+    SimDeployment now = script.current();
+    return now.clients().stream().filter(it -> now.survivors().contains(it.region())).toList();
   }
 
   private void followChanges() {

@@ -15,8 +15,6 @@ import dev.tern.testkit.cluster.SimCluster;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.cluster.SimRegion;
 import dev.tern.testkit.cluster.Wiring;
-import dev.tern.testkit.probe.MultiProbeType;
-import dev.tern.testkit.probe.SingleProbeType;
 import dev.tern.testkit.simulation.PassingFaults;
 import dev.tern.testkit.world.SimLinks;
 import dev.tern.testkit.world.World;
@@ -32,8 +30,6 @@ import java.util.stream.Stream;
 
 /** One cluster of a seed, with a client in each region. Regions join it, leave it and are lost. */
 final class SimDeployment {
-  private static final Catalog PROBES =
-      new Catalog(List.of(SingleProbeType.INSTANCE, MultiProbeType.INSTANCE));
   private static final long[] MEMORY_BYTES = {8 << 10, 128 << 10, 64 << 20};
   private static final int FIRST_PORT = 7000;
   private static final long POLL_MS = 200;
@@ -57,10 +53,10 @@ final class SimDeployment {
   private long calmAtMs;
   private boolean keepsLeavers;
 
-  SimDeployment(World world, String name, int formerRegions) {
+  SimDeployment(World world, Catalog build, String name, int formerRegions) {
     this.world = world;
     this.name = name;
-    this.cluster = new SimCluster(world, PROBES, Wiring.DIRECT);
+    this.cluster = new SimCluster(world, build, Wiring.DIRECT);
     cluster.succeed(formerRegions);
     poll();
   }

@@ -17,6 +17,7 @@ import dev.tern.testkit.cluster.SimRegion;
 import dev.tern.testkit.economy.CoinJarType;
 import dev.tern.testkit.economy.EconomyWorkload;
 import dev.tern.testkit.invariant.Violation;
+import dev.tern.testkit.rooms.GuestWorkload;
 import dev.tern.testkit.simulation.FeedConsumer;
 import dev.tern.testkit.simulation.SeedReport;
 import dev.tern.testkit.simulation.Simulation;
@@ -55,12 +56,15 @@ public final class StandbySimulation {
   private final boolean onFromTheStart;
   private final boolean leased;
 
-  private StandbySimulation(World world) {
+  private StandbySimulation(World world, boolean hasGuests) {
     this.world = world;
     onFromTheStart = world.chance(0.5);
     leased = world.chance(0.1);
     sites = new StandbyCluster(world, onFromTheStart);
     cluster = sites.cluster;
+    if (hasGuests) {
+      cluster.deployUnchecked(GuestWorkload.beside(EconomyWorkload.TYPES));
+    }
     faults = new StandbyFaults(sites);
     economy = new EconomyWorkload(world);
     for (String name : NAMES.subList(0, sites.any(List.of(3, 3, 3, 3, 3, 4, 4, 5)))) {
@@ -80,7 +84,8 @@ public final class StandbySimulation {
     world.traceTo(trace);
     Throwable failure = null;
     try {
-      new StandbySimulation(world).play(seed % 5 == 1);
+      boolean hasGuests = seed % 4 == 2;
+      new StandbySimulation(world, hasGuests).play(seed % 5 == 1, hasGuests);
     } catch (RuntimeException | AssertionError e) {
       failure = e;
     }
@@ -88,9 +93,10 @@ public final class StandbySimulation {
         seed, failure, world.digest(), world.millis(), world.turns(), world.counters());
   }
 
-  private void play(boolean followed) {
+  private void play(boolean followed, boolean hasGuests) {
     sites.awaitServing();
     economy.start();
+    GuestWorkload guests = hasGuests ? new GuestWorkload(world, this::liveClients) : null;
     FeedConsumer feed = followed ? follow() : null;
     if (!onFromTheStart) {
       world.runForMs(world.random().nextLong(1500));
@@ -109,6 +115,9 @@ public final class StandbySimulation {
     if (feed != null) {
       checkFeed(feed);
     }
+    if (guests != null) {
+      guests.audit();
+    }
     if (cluster.count(HostStats.Event.SHARD_CRASHED) > 0
         || sites.sites().stream()
             .flatMap(it -> it.nodes().stream())
@@ -117,13 +126,12 @@ public final class StandbySimulation {
     }
   }
 
+  private List<SimClient> liveClients() {
+    return clients.stream().filter(it -> it.process().alive()).toList();
+  }
+
   private FeedConsumer follow() {
-    FeedConsumer feed =
-        new FeedConsumer(
-            world,
-            CoinJarType.INSTANCE,
-            () -> clients.stream().filter(it -> it.process().alive()).toList(),
-            Map::of);
+    FeedConsumer feed = new FeedConsumer(world, CoinJarType.INSTANCE, this::liveClients, Map::of);
     feed.beginWithinMs(1000);
     return feed;
   }
