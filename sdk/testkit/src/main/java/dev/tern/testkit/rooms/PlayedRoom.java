@@ -27,11 +27,20 @@ final class PlayedRoom {
     /** For a player who fell silent, by when his gateway has said so. */
     long noticedMs;
 
+    /** When that gateway died, if it may not have said so yet. */
+    long untoldAtMs;
+
     Visit(String player, SimRegion from, long beganMs, Runnable close) {
       this.player = player;
       this.from = from;
       this.beganMs = beganMs;
       this.close = close;
+    }
+
+    @Override
+    public String toString() {
+      return "%s in %s from %d to %d%s"
+          .formatted(player, from.name(), beganMs, endedMs, noticedMs == 0 ? "" : ", silent");
     }
 
     boolean hasEnded() {

@@ -38,14 +38,14 @@ record RoomAudit(PlayedRoom room, List<Happening> log, List<Trouble> troubles, l
       require(
           "WatchersStay",
           i % 2 == 0 || visits.stream().noneMatch(it -> keepsHimAt(it, turn.atMs())),
-          turn);
+          List.of(turn, visits, troubles));
     }
     for (PlayedRoom.Visit visit : visits) {
       long goneByMs = goneByMs(visit);
       boolean isLast =
           visits.stream().noneMatch(it -> it.beganMs < goneByMs && goneByMs(it) > goneByMs);
       if (isLast && goneByMs < endMs && !troubled(visit.endedMs, goneByMs, _ -> true)) {
-        require("LeaversGo", !isPresent(turns, goneByMs), player + " at " + goneByMs);
+        require("LeaversGo", !isPresent(turns, goneByMs), List.of(visit, turns, visits, troubles));
       }
     }
     boolean watches = visits.stream().anyMatch(it -> it.endedMs > endMs);
@@ -93,7 +93,7 @@ record RoomAudit(PlayedRoom room, List<Happening> log, List<Trouble> troubles, l
    */
   private long goneByMs(PlayedRoom.Visit visit) {
     long afterAMoveMs = room.moves || room.isEvacuated ? visit.noticedMs + 7500 : 0;
-    return Math.max(visit.endedMs + 12_000, afterAMoveMs) + SLACK_MS;
+    return Math.max(Math.max(visit.endedMs, visit.untoldAtMs) + 12_000, afterAMoveMs) + SLACK_MS;
   }
 
   /** No fault excuses the leave of one who watches in the actor's own region. */

@@ -184,10 +184,8 @@ public final class RoomSimulation {
                     world.random().nextLong(5000 * World.MS),
                     () -> attendThrough(any(gateways), room, visit.player));
               }
-              if (!visit.hasEnded() || visit.noticedMs > nowMs()) {
-                // If he was silent, that is now never told.
-                visit.endedMs = nowMs();
-              }
+              visit.endedMs = Math.min(visit.endedMs, nowMs());
+              visit.untoldAtMs = visit.noticedMs > nowMs() ? nowMs() : 0;
             });
   }
 
