@@ -37,7 +37,7 @@ A watch ends if it has seen a version that was taken back. The first leap hid th
 | Every push and every copy carries the versions that the actor leapt from | A watch at a cut-off copy need not wait. But it touches every path of a copy, for something that happens once in years. |
 | **The owner keeps them, and a doubtful watch asks** | `VersionGaps`, in the actor's header. A caller already asked the owner about a watch that was ahead, so that one check now decides every case, and no host ends a watch for this. |
 
-A mark is doubtful if the next value's version is lower, is 2²⁷ or more higher, or is a leapt one after another rewind. A gap is noted whenever one save raises the version by over 2²⁴, so whatever makes an actor leap is covered.
+A mark is doubtful if the next value's version is lower, or is a leapt one that is 2²⁰ or more higher. A gap is noted whenever one save raises the version by over 2²¹, so whatever makes an actor leap is covered.
 Eight are kept. Beyond that the oldest two are merged, which may end a watch from eight rewinds ago without need.
 
 ## Events

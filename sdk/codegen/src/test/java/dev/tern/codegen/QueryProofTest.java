@@ -45,6 +45,27 @@ class QueryProofTest {
   }
 
   @Test
+  void onlyAQueryThatReadsNoClockIsTimeless() {
+    ActorType<?> type =
+        Compilation.ofHero(
+                STATE
+                    + """
+                    @Query long plain(Context context) { return total() + context.key().length(); }
+                    @Query long byContext(Context context) { return later(context); }
+                    @Query long byChance(Context context) { return context.random().nextLong(); }
+                    @Query long byNanos() { return System.nanoTime(); }
+                    @Query long byDate() { return java.time.Instant.now().toEpochMilli(); }
+                    @Query long byCache() { return cache.size(); }
+                    private long later(Context context) { return context.now().toEpochMilli(); }""")
+            .load()
+            .type();
+
+    assertThat(type.methods().stream().filter(it -> type.isTimeless(it.id())))
+        .extracting(ActorMethod::name)
+        .containsExactly("plain");
+  }
+
+  @Test
   void whatCouldChangeTheStateIsNot() {
     assertThat(
             proved(
