@@ -44,7 +44,8 @@ final class RollCalls {
   private final PresenceHolds holds;
   private final Long2ObjectLinkedOpenHashMap<PresenceReporter> reporters =
       new Long2ObjectLinkedOpenHashMap<>(2);
-  private final Long2ObjectLinkedOpenHashMap<Relay> relays = new Long2ObjectLinkedOpenHashMap<>(2);
+  private final Long2ObjectLinkedOpenHashMap<TopicRelay> relays =
+      new Long2ObjectLinkedOpenHashMap<>(2);
 
   /** Other regions' relays of the topics here. */
   private final Long2ObjectLinkedOpenHashMap<Follower> followers =
@@ -64,7 +65,7 @@ final class RollCalls {
     list(reporters, reporter.id, reporter, listed);
   }
 
-  void list(Relay relay, boolean listed) {
+  void list(TopicRelay relay, boolean listed) {
     list(relays, relay.id, relay, listed);
   }
 
@@ -79,14 +80,14 @@ final class RollCalls {
 
   /** Has each relay check that the host which feeds it is still the same. */
   void followOwners() {
-    List.copyOf(relays.values()).forEach(Relay::followOwner);
+    List.copyOf(relays.values()).forEach(TopicRelay::followOwner);
   }
 
   /** Takes a message from this shard in another region. */
   void receive(int from, ShardMessage.Watching watching) {
     switch (watching.message()) {
       case Await it -> topics.await(followerOf(from, it), it, null);
-      case Change it when relays.get(it.watch()) instanceof Relay relay -> relay.take(it);
+      case Change it when relays.get(it.watch()) instanceof TopicRelay relay -> relay.take(it);
       case RollCall it -> send(from, watching.actor(), new Missing(missingOf(it)));
       case Missing it -> {
         unanswered.remove(from);
@@ -125,7 +126,7 @@ final class RollCalls {
     for (long id : ids) {
       if (reporters.get(id) instanceof PresenceReporter reporter) {
         reporter.doubt();
-      } else if (relays.get(id) instanceof Relay relay) {
+      } else if (relays.get(id) instanceof TopicRelay relay) {
         relay.doubt();
       }
     }
@@ -144,7 +145,7 @@ final class RollCalls {
     for (PresenceReporter it : reporters.values()) {
       rolls.computeIfAbsent(it.region(), _ -> new Roll(it.question.actor())).holds.add(it.id);
     }
-    for (Relay it : relays.values()) {
+    for (TopicRelay it : relays.values()) {
       Roll roll = rolls.computeIfAbsent(it.region(), _ -> new Roll(it.question.actor()));
       roll.relays.add(it.id);
       roll.digests.add(it.digest());

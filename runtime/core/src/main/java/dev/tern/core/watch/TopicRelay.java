@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * A topic as a watcher of the same topic in the region that has its actor. So a change crosses to
  * each region once, and is evaluated once in the world.
  */
-final class Relay {
+final class TopicRelay {
   final long id;
   final WatchKey question;
   private final StandingQuery topic;
@@ -25,7 +25,7 @@ final class Relay {
   /** The credit that it has used since it last gave any back. */
   private int used;
 
-  Relay(StandingQuery topic, WatchKey question, Shard shard) {
+  TopicRelay(StandingQuery topic, WatchKey question, Shard shard) {
     this.id = shard.host().loop().random().nextLong();
     this.topic = topic;
     this.question = question;
