@@ -46,6 +46,7 @@ namespace Tern
         private long? _ifVersion;
         private ActorView _view;
         private bool _moveHere;
+        private long? _everyMs;
 
         /// <summary>Names an actor.</summary>
         public ActorHandle(TernClient client, string type, string key, bool multiInstance)
@@ -69,6 +70,9 @@ namespace Tern
         /// <summary>Asks that the actor first move to the caller's region.</summary>
         public ActorHandle MoveHere() => With(it => it._moveHere = true);
 
+        /// <summary>Has each watch given at most one value in so long.</summary>
+        public ActorHandle WatchingEvery(TimeSpan every) => With(it => it._everyMs = (long)Math.Ceiling(every.TotalMilliseconds));
+
         /// <summary>Calls a method, for its result.</summary>
         public Task<T> Result<T>(ActorMethod<T> method, Action<JsonWriter>? arguments) =>
             Start(method, arguments).Outcome(it => it.Result(method.Result));
@@ -86,8 +90,16 @@ namespace Tern
             Start(method, arguments).FirstAnswer(method.Result);
 
         /// <summary>Watches a query.</summary>
-        public Watch Watch<T>(ActorMethod<T> method, Action<JsonWriter>? arguments, Action<Reading<T>> listener) =>
-            _session.Start(new WatchRequest(_session, json => Write(json, "watch", method.Name, arguments), it => listener(it.ToReading(method.Result)))).Watch;
+        public Watch Watch<T>(ActorMethod<T> method, Action<JsonWriter>? arguments, Action<Reading<T>> listener)
+        {
+            return _session.Start(new WatchRequest(_session, WriteWatch, it => listener(it.ToReading(method.Result)))).Watch;
+
+            void WriteWatch(JsonWriter json)
+            {
+                Write(json, "watch", method.Name, arguments);
+                json.Member("everyMs", _everyMs);
+            }
+        }
 
         /// <summary>Follows a query that returns the end of an <c>EventLog</c>. Tentative events may change their numbers, and are left out.</summary>
         public Watch Follow<T>(ActorMethod<Events<T>> method, long after, Action<T, long> listener) =>

@@ -78,8 +78,8 @@ export type Reference<I extends "single" | "multi", M extends Methods> = Results
 > & {
   /** Calls whose results carry their version. */
   withVersion(): Confirmations<M["updates"]> & Readings<M["queries"]>;
-  /** Queries whose changes are pushed to a listener, which is the last argument. */
-  watching(): Watches<M["queries"]>;
+  /** Queries whose changes are pushed to a listener, which is the last argument. With a rate, it is given at most one value in each such time. */
+  watching(rate?: { everyMs: number }): Watches<M["queries"]>;
   /** Names the call, so that repeating it, even from another client, applies it once. */
   withIdempotencyKey(name: string): Reference<I, M>;
   /** Hangs the spans of the call under the one that this W3C `traceparent` names. */

@@ -195,8 +195,13 @@ public final class TernClient implements Tern, AutoCloseable {
 
   @Override
   public Runnable watch(Request query, Consumer<Answer> listener) {
+    return watch(query, Duration.ZERO, listener);
+  }
+
+  @Override
+  public Runnable watch(Request query, Duration every, Consumer<Answer> listener) {
     CompletableFuture<Runnable> started = new CompletableFuture<>();
-    handOver(() -> started.complete(caller.watch(query, listener)), listener);
+    handOver(() -> started.complete(caller.watch(query, every, listener)), listener);
     return () -> {
       if (!closed.get()) {
         var _ = started.thenAccept(endpoint::execute);

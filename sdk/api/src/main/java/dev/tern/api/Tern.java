@@ -2,6 +2,7 @@ package dev.tern.api;
 
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -26,6 +27,11 @@ public interface Tern {
    * @return the way to stop
    */
   default Runnable watch(Request query, Consumer<Answer> listener) {
+    throw new UnsupportedOperationException("only a client can watch; make a plain query here");
+  }
+
+  /** The same, with at most one result in each such time. The latest is never left out. */
+  default Runnable watch(Request query, Duration every, Consumer<Answer> listener) {
     throw new UnsupportedOperationException("only a client can watch; make a plain query here");
   }
 

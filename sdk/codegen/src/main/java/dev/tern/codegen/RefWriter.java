@@ -25,6 +25,7 @@ import dev.tern.api.spi.ActorMethod.Kind;
 import dev.tern.api.spi.Request;
 import dev.tern.api.spi.Target;
 import dev.tern.codegen.ActorModel.Method;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -127,6 +128,13 @@ final class RefWriter {
             .map(this::watch)
             .toList();
     addFace(type, "watching", "Watching", "Queries whose changes are pushed.", watches);
+    ClassName face = ref.nestedClass("Watching");
+    type.addMethod(
+        option("watching", "The same, with at most one value in each such time.")
+            .returns(face)
+            .addParameter(Duration.class, "every")
+            .addStatement("return new $T(target.withWatchEvery(every))", face)
+            .build());
   }
 
   private MethodSpec watch(Method method) {

@@ -217,6 +217,13 @@ public final class GuardedCaller implements Tern {
           it.wasAliveAt(atMs);
         }
       }
+
+      @Override
+      public void restBetweenValues(long restMs) {
+        if (stop instanceof OpenWatch it) {
+          it.restBetweenValues(restMs);
+        }
+      }
     };
   }
 

@@ -20,6 +20,7 @@ import dev.tern.core.cluster.Routes;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Network;
+import java.time.Duration;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -247,6 +248,15 @@ public final class Caller implements Tern {
   @Override
   public Runnable watch(Request query, Consumer<Answer> listener) {
     return watch(query, WatchCursor.START, change -> PendingCall.tell(listener, change.answer()));
+  }
+
+  @Override
+  public Runnable watch(Request query, Duration every, Consumer<Answer> listener) {
+    Runnable stop = watch(query, listener);
+    if (stop instanceof OpenWatch it) {
+      it.restBetweenValues(every.toMillis());
+    }
+    return stop;
   }
 
   /**

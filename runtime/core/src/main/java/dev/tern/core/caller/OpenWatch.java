@@ -8,4 +8,7 @@ public interface OpenWatch extends Runnable {
    * this is first called, it counts as alive for as long as the watch is open.
    */
   default void wasAliveAt(long atMs) {}
+
+  /** Has it rest for so long after each value, and then be given the latest. */
+  default void restBetweenValues(long restMs) {}
 }

@@ -32,6 +32,8 @@ final class SharedWatch implements UpkeepPacer.Asker {
   /** A gateway pings every 4 s, and dates a sign of life up to that much earlier. */
   private static final long SILENT_AFTER_MS = 8300;
 
+  private static final long REST_ROUND_MS = 10;
+
   private final ClientWatches all;
   private final Loop loop;
   final long id;
@@ -41,6 +43,9 @@ final class SharedWatch implements UpkeepPacer.Asker {
   private final Request query;
 
   private final Set<WatchListener> audience = new LinkedHashSet<>(2);
+
+  /** Those who do not rest. A change costs the others nothing. */
+  private final Set<WatchListener> ready = new LinkedHashSet<>(2);
 
   /** Null while no host is known to have the watch. */
   private @Nullable HostLease lease;
@@ -83,6 +88,7 @@ final class SharedWatch implements UpkeepPacer.Asker {
 
   void add(WatchListener listener) {
     audience.add(listener);
+    ready.add(listener);
     if (callers.merge(listener.caller, 1, Integer::sum) == 1 && callers.size() == 2) {
       // The host must no longer take the question for one player's own.
       awaitAfterMs(0);
@@ -130,11 +136,24 @@ final class SharedWatch implements UpkeepPacer.Asker {
   }
 
   void welcome(WatchListener listener) {
-    if (latest != null && audience.contains(listener) && !offer(listener, latest)) {
+    if (latest != null && !offer(listener, latest)) {
       // The host is to send its value again, if that is still the latest.
       seen = seen.justBefore();
       await();
     }
+  }
+
+  /** A rest ends a little late, so that those of a crowd end together. */
+  void rest(WatchListener listener) {
+    ready.remove(listener);
+    long endMs = Math.ceilDiv(loop.millis() + listener.restMs, REST_ROUND_MS) * REST_ROUND_MS;
+    listener.restEnd =
+        loop.schedule(
+            endMs * 1_000_000 - loop.nanos(),
+            () -> {
+              ready.add(listener);
+              welcome(listener);
+            });
   }
 
   void receive(Change change) {
@@ -183,8 +202,8 @@ final class SharedWatch implements UpkeepPacer.Asker {
     latest = change;
     doubting = null;
     seen = change.mark();
-    for (WatchListener listener : List.copyOf(audience)) {
-      if (audience.contains(listener) && !offer(listener, change)) {
+    for (WatchListener listener : List.copyOf(ready)) {
+      if (!offer(listener, change)) {
         askForAnyNewer();
       }
     }
@@ -196,6 +215,9 @@ final class SharedWatch implements UpkeepPacer.Asker {
    * only a value that was lately asked for.
    */
   private boolean offer(WatchListener listener, Change change) {
+    if (!ready.contains(listener)) {
+      return true;
+    }
     if (listener.joinedMs - change.askedMs() > Await.RENEW_MS) {
       return false;
     }
@@ -327,6 +349,8 @@ final class SharedWatch implements UpkeepPacer.Asker {
       return;
     }
     all.listenerLeft();
+    ready.remove(listener);
+    cancel(listener.restEnd);
     showingLife -= listener.showsLife ? 1 : 0;
     if (callers.computeIfPresent(listener.caller, (_, count) -> count == 1 ? null : count - 1)
             == null

@@ -2,6 +2,7 @@ package dev.tern.core.caller;
 
 import dev.tern.core.call.CallMessage.Change;
 import dev.tern.core.call.WatchCursor;
+import dev.tern.core.port.Loop;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,11 @@ final class WatchListener implements OpenWatch {
   /** If not, it counts as alive for as long as it listens. */
   boolean showsLife;
 
+  /** For how long it wants no value after each. */
+  long restMs;
+
+  Loop.@Nullable Timer restEnd;
+
   WatchListener(SharedWatch shared, String caller, WatchCursor seen, Consumer<Change> tell) {
     this.shared = shared;
     this.caller = caller;
@@ -39,6 +45,11 @@ final class WatchListener implements OpenWatch {
     shared.noteLife(this, atMs);
   }
 
+  @Override
+  public void restBetweenValues(long restMs) {
+    this.restMs = restMs;
+  }
+
   /** Whether what it has seen may have been taken back, if the host has come to this mark. */
   boolean isDoubtfulAt(WatchCursor mark) {
     boolean ahead = mark.version() < seen.version();
@@ -52,6 +63,9 @@ final class WatchListener implements OpenWatch {
     if (change.mark().follows(seen)) {
       seen = change.mark();
       checkedTo = null;
+      if (restMs > 0) {
+        shared.rest(this);
+      }
       tell.accept(change);
     }
     return seen.digest() == change.mark().digest();

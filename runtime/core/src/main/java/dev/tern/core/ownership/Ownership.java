@@ -109,6 +109,11 @@ public final class Ownership {
     home.submit(attempt, () -> home.call(attempt));
   }
 
+  /** Whether the actor is here and awake, which costs nothing to find out. */
+  public boolean isAwakeHere(ActorId actor) {
+    return homes.active(actor) instanceof OwnershipRecord home && home.loaded() && home.occupied();
+  }
+
   /** Tells the region that is believed to have the actor, or 0 if none is known. */
   public void locate(ActorId actor, IntConsumer then) {
     visit(actor, home -> then.accept(home.region()));

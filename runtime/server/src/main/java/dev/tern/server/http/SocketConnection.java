@@ -32,7 +32,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One client's WebSocket. First answers leave at once. Of each watch only the latest value is kept,
- * until the socket has its turn and the client has read what went before.
+ * until the socket has its turn or an answer, and the client has read what went before.
  */
 final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame> {
   private static final Logger LOG = LoggerFactory.getLogger(SocketConnection.class);
@@ -143,7 +143,7 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
   /** Pushes a watch's value when it can, unless a later one has come by then. */
   void offer(long id, byte[] object) {
     unpushed.put(id, object);
-    if (channel.isWritable()) {
+    if (channel.isWritable() && !flushDue) {
       fanout.enqueue(this);
     }
   }
@@ -155,7 +155,7 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
 
   /** Takes this socket's turn. */
   void pushChanges() {
-    if (session.lapsed()) {
+    if (!unpushed.isEmpty() && session.lapsed()) {
       closeLapsed();
       return;
     }
@@ -297,7 +297,7 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
   private void flushSoon() {
     if (!flushDue) {
       flushDue = true;
-      loop.execute(this::flush);
+      loop.execute(this::pushChanges);
     }
   }
 

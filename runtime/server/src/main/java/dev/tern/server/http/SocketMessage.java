@@ -3,6 +3,7 @@ package dev.tern.server.http;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.Malformed;
+import dev.tern.api.spi.Target;
 import dev.tern.api.spi.Utf8;
 import dev.tern.core.call.WatchCursor;
 import dev.tern.server.json.JsonCalls;
@@ -28,6 +29,7 @@ record SocketMessage(long id, JsonNode fields) {
           KeyDates.FIELD,
           "fresh",
           "after",
+          "everyMs",
           "traceparent");
 
   static SocketMessage parse(String text) {
@@ -100,6 +102,14 @@ record SocketMessage(long id, JsonNode fields) {
 
   JsonNode arguments() {
     return fields.path("args");
+  }
+
+  long everyMs() {
+    long everyMs = number("everyMs").orElse(0);
+    if (everyMs < 0 || everyMs > Target.LONGEST_WATCH_EVERY.toMillis()) {
+      throw BadRequest.malformed("\"everyMs\" must be from 0 to a day's milliseconds");
+    }
+    return everyMs;
   }
 
   WatchCursor after(ActorMethod query) {

@@ -179,7 +179,7 @@ final class SocketSession {
           reads.refundResumption(bytes);
         }
         Request query = request(message);
-        watch(id, caller, query, message.after(query.method()));
+        watch(id, caller, query, message.after(query.method()), message.everyMs());
       }
       case "unwatch" -> unwatch(id);
       case "mint" -> send(id, door.actors().mintKey());
@@ -364,7 +364,8 @@ final class SocketSession {
         });
   }
 
-  private void watch(long id, GuardedCaller caller, Request query, WatchCursor after) {
+  private void watch(
+      long id, GuardedCaller caller, Request query, WatchCursor after, long everyMs) {
     unwatch(id);
     if (full()) {
       send(id, NO_ROOM);
@@ -372,6 +373,7 @@ final class SocketSession {
       ActorMethod method = query.method();
       watchedBytes += bytesOf(query);
       OpenWatch open = caller.watch(query, after, change -> changed(id, method, change));
+      open.restBetweenValues(everyMs);
       watches.put(id, new Watch(query, open));
       if (method.type().presenceOf(method.id()) != null) {
         pulse.add(id, open);

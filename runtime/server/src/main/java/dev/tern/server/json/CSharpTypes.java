@@ -15,6 +15,8 @@ import java.util.function.Function;
 
 /** Writes the C# file with which the client in clients/csharp knows some actors. */
 public final class CSharpTypes {
+  private static final String WATCHING_AT_A_RATE =
+      "\npublic WatchingCalls Watching(global::System.TimeSpan every) => new(_actor.WatchingEvery(every));\n";
   private static final String TASK = "global::System.Threading.Tasks.Task";
 
   /**
@@ -139,6 +141,7 @@ public final class CSharpTypes {
                 "Tentatively",
                 multi ? each(only(Kind.UPDATE, all), it -> it.wrappedIn("Tentative")) : "")
             + face("Watching", each(only(Kind.QUERY, all), Signature::watched))
+            + (only(Kind.QUERY, all).isEmpty() ? "" : WATCHING_AT_A_RATE)
             + face("Following", each(only(Kind.QUERY, all), this::followed));
     return "\npublic sealed class %s\n{\n%s}\n".formatted(name, body.indent(4));
   }

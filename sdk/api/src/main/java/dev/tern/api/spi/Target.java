@@ -14,6 +14,7 @@ import dev.tern.api.TimedOut;
 import dev.tern.api.View;
 import dev.tern.api.Watch;
 import dev.tern.api.spi.codec.Shape;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -26,34 +27,46 @@ public record Target(
     View view,
     @Nullable String idempotencyKey,
     long ifVersion,
-    boolean moveHere) {
+    boolean moveHere,
+    Duration watchEvery) {
   /** What a task is told of a call whose time is up. Logs hold it, and no host answers so. */
   public static final Answer TIMED_OUT =
       new Answer.Refused(Answer.Cause.TIMED_OUT, "a call of the task did not succeed in its time");
 
+  public static final Duration LONGEST_WATCH_EVERY = Duration.ofDays(1);
+
   private static final byte[] NOTHING = {};
 
   public static Target of(Tern tern, String key) {
-    return new Target(tern, key, View.TENTATIVE, null, Request.ANY_VERSION, false);
+    return new Target(tern, key, View.TENTATIVE, null, Request.ANY_VERSION, false, Duration.ZERO);
   }
 
   public Target withView(View newView) {
-    return new Target(tern, key, newView, idempotencyKey, ifVersion, moveHere);
+    return new Target(tern, key, newView, idempotencyKey, ifVersion, moveHere, watchEvery);
   }
 
   public Target withIdempotencyKey(String name) {
-    return new Target(tern, key, view, name, ifVersion, moveHere);
+    return new Target(tern, key, view, name, ifVersion, moveHere, watchEvery);
   }
 
   public Target withIfVersion(long version) {
     if (version < 0) {
       throw new IllegalArgumentException("versions start at 0, so none is " + version);
     }
-    return new Target(tern, key, view, idempotencyKey, version, moveHere);
+    return new Target(tern, key, view, idempotencyKey, version, moveHere, watchEvery);
   }
 
   public Target withMoveHere() {
-    return new Target(tern, key, view, idempotencyKey, ifVersion, true);
+    return new Target(tern, key, view, idempotencyKey, ifVersion, true, watchEvery);
+  }
+
+  /** Has each watch given at most one value in so long. */
+  public Target withWatchEvery(Duration every) {
+    if (every.isNegative() || every.compareTo(LONGEST_WATCH_EVERY) > 0) {
+      throw new IllegalArgumentException(
+          "a watch's values can be from 0 to a day apart, not " + every);
+    }
+    return new Target(tern, key, view, idempotencyKey, ifVersion, moveHere, every);
   }
 
   /** Calls for the result alone. An update is awaited until it is confirmed. */
@@ -91,7 +104,10 @@ public record Target(
   /** Watches a query. */
   public <R> Watch watch(TypedMethod<R> method, byte[] arguments, Consumer<Reading<R>> listener) {
     return TypedWatch.start(
-        tern, request(method, arguments), answer -> listener.accept(readingOf(method, answer)));
+        tern,
+        request(method, arguments),
+        watchEvery,
+        answer -> listener.accept(readingOf(method, answer)));
   }
 
   private <T> CompletableFuture<T> lastAnswer(

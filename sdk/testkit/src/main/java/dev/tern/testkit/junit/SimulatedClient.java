@@ -35,6 +35,11 @@ record SimulatedClient(SimulatedTern tern, SimClient client) implements Tern {
   }
 
   @Override
+  public Runnable watch(Request query, Duration every, Consumer<Answer> listener) {
+    return client.caller().watch(query, every, listener);
+  }
+
+  @Override
   public String mintKey() {
     return client.caller().mintKey();
   }

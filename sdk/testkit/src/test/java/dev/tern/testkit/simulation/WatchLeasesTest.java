@@ -19,6 +19,7 @@ import dev.tern.testkit.rooms.GuestWorkload;
 import dev.tern.testkit.rooms.MultiRoomRef;
 import dev.tern.testkit.rooms.SingleRoomRef;
 import dev.tern.testkit.world.SimLinks;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -88,6 +89,25 @@ final class WatchLeasesTest {
     scenario.world.runForMs(1000);
 
     assertThat(seen).hasSize(200);
+  }
+
+  @Test
+  void oneWhoAsksForARateIsGivenFewerAndThenTheLatestWhileOthersGetAll() {
+    List<Reading<List<Integer>>> few = new ArrayList<>();
+    List<Reading<List<Integer>>> all = new ArrayList<>();
+    CoinJarRef jar = CoinJarRef.of(west.caller(), "jar");
+    jar.watching(Duration.ofSeconds(1)).tags(few::add);
+    jar.watching().tags(all::add);
+    scenario.world.runForMs(1520);
+
+    for (int tag = 2; tag <= 26; tag++) {
+      west.caller().call(CoinJarRef.Requests.note("jar", tag), _ -> {});
+      scenario.world.runForMs(90);
+    }
+    scenario.world.runForMs(1000);
+
+    assertThat(all).hasSize(26);
+    assertThat(few).extracting(Reading::version).containsExactly(1L, 2L, 13L, 24L, 26L);
   }
 
   @Test
