@@ -105,7 +105,7 @@ public record HostBudgets(
         /* sequencers= */ pool.share(5, memory / 2),
         /* putOff= */ pool.share(1, working / 4),
         /* unanswered= */ pool.share(3, BURST_BYTES),
-        /* watched= */ pool.share(4, Math.max(memory / 16, BURST_BYTES)),
+        /* watched= */ pool.share(4, Math.max(memory / 8, BURST_BYTES)),
         /* lingering= */ pool.share(1, Math.min(memory / 16, MOST_LINGERING_BYTES)),
         /* updating= */ pool.share(2, 2 * working),
         /* ordering= */ pool.share(2, working),

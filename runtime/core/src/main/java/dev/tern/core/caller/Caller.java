@@ -32,7 +32,7 @@ public final class Caller implements Tern {
   private static final Answer TOO_MANY =
       new Answer.Refused(
           Answer.Cause.OVERLOADED, "this caller has too many calls open; let some end first");
-  private static final int MOST_WATCHES = 1 << 17;
+  private static final int MOST_WATCHES = 1 << 18;
   private static final Answer TOO_MANY_WATCHES =
       new Answer.Refused(Answer.Cause.OVERLOADED, "this caller has too many watches; close some");
   private static final Answer CLOSED =

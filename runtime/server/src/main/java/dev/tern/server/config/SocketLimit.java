@@ -6,11 +6,14 @@ import dev.tern.transport.OpenFiles;
  * {@code network.max_sockets}, which by default is what the heap and the limit on open files allow.
  */
 final class SocketLimit {
-  /** A socket's objects, and the one read that it can hold without being counted. */
-  private static final int SOCKET_BYTES = 16 << 10;
+  /**
+   * Of the heap. A socket with two watches takes about a third of this, and as much again outside
+   * the heap. journal/watch-leases.md has the measurements.
+   */
+  private static final int SOCKET_BYTES = 28 << 10;
 
-  /** TLS adds its session, and up to a record. */
-  private static final int SECURED_SOCKET_BYTES = 32 << 10;
+  /** TLS adds its session, and up to a record that is not counted. */
+  private static final int SECURED_SOCKET_BYTES = 36 << 10;
 
   private static final int LEAST = 256;
   private static final int MOST = 1_000_000;
@@ -31,9 +34,8 @@ final class SocketLimit {
     return sockets;
   }
 
-  /** Sockets get a quarter of the heap at worst. */
   static int of(long heapBytes, OpenFiles files, boolean secured) {
-    long byHeap = heapBytes / 4 / (secured ? SECURED_SOCKET_BYTES : SOCKET_BYTES);
+    long byHeap = heapBytes / (secured ? SECURED_SOCKET_BYTES : SOCKET_BYTES);
     return Math.clamp(Math.min(byHeap, files.sockets()), LEAST, MOST);
   }
 }
