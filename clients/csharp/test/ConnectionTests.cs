@@ -102,6 +102,15 @@ internal static class ConnectionTests
         }
     }
 
+    public static void AWatchAsksEachNodeForItsRate()
+    {
+        using var script = new Script();
+        using Watch watch = script.Single.Watching(TimeSpan.FromSeconds(1.5)).Entries(_ => { });
+        script.Asked().Break();
+
+        Same(script.Asked().Requests[0]["everyMs"]!.ToString(), "1500");
+    }
+
     public static void AWatchSkipsToTheLatestValueAndResumesFromItsMark()
     {
         using var script = new Script();

@@ -340,6 +340,14 @@ describe("against scripted nodes", { timeout: 60_000 }, () => {
     assert.deepEqual(seen, [2]);
   });
 
+  test("a watch asks for its rate", async (t) => {
+    const script = new Script(t);
+    const log = script.client.actor(SingleLog, "k");
+    log.watching({ everyMs: 1499.5 }).entries(() => {});
+
+    assert.equal(JSON.parse((await script.asked()).requests[0]!).everyMs, 1500);
+  });
+
   test("a new socket is told the version that the last one showed", async (t) => {
     const script = new Script(t);
     const log = script.client.actor(MultiLog, "k").withView("confirmed");

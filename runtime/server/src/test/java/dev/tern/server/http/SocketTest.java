@@ -141,6 +141,20 @@ class SocketTest {
   }
 
   @Test
+  void aWatchThatAsksForARateIsGivenNoValueBeforeItsTime() throws Exception {
+    Client client = new Client().greeted();
+    String watch = "'op':'watch','key':'rated'," + LOG;
+    client.ask("{'id':1," + watch + ",'everyMs':3600000}");
+    client.ask("{'id':2," + watch + "}");
+
+    append("rated", "a");
+
+    assertThat(client.next().path("id").asInt()).isEqualTo(2);
+    assertThat(client.ask("{'id':3," + watch + ",'everyMs':-1}").path("status").asText())
+        .isEqualTo("invalid");
+  }
+
+  @Test
   void aSocketHasOnlySoManyWatches() throws Exception {
     Client client = new Client().greeted();
     for (int id = 1; id <= 1025; id++) {
