@@ -82,6 +82,7 @@ public final class Restore {
   private @Nullable BiFunction<BackupFolder, Long, ErasureList> listOf;
   private boolean acceptsLoss;
   private boolean ignoresDates;
+  private boolean typesUnchanged;
   private boolean needsList;
   private boolean rehearsal;
 
@@ -131,6 +132,12 @@ public final class Restore {
     return this;
   }
 
+  /** An operator's word that the cluster's build has the source of an old backup's last. */
+  public Restore withTypesUnchanged() {
+    typesUnchanged = true;
+    return this;
+  }
+
   /** An operator's word that the backups are in order, whatever the clocks said. */
   public Restore ignoringDates() {
     ignoresDates = true;
@@ -150,7 +157,7 @@ public final class Restore {
   }
 
   public CompletableFuture<Tally> run(Consumer<String> progress) {
-    return RetryPolicy.retry(envoy.loop(), "read the topology", envoy::look)
+    return RetryPolicy.retry(envoy, "read the topology", envoy::look)
         .thenCompose(
             topology -> {
               // A restore that would be refused must not stop the old cluster.
@@ -228,6 +235,7 @@ public final class Restore {
     }
     long version = topology.version() + 1;
     SchemaHistory schemas = checks.withBackedUpSchemas();
+    checks.requireCheckableTypes(typesUnchanged);
     long family = familyAfter(topology);
     if (exact.isPresent()) {
       Ancestry ancestry =

@@ -231,6 +231,7 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
       case TextWebSocketFrame _ -> {
         byte[] bytes = ByteBufUtil.getBytes(frame.content());
         if (Utf8.decode(bytes, 0, bytes.length) instanceof String text) {
+          pulse.heardMessage();
           session.receive(text, bytes.length);
           share.grew();
         } else {

@@ -49,6 +49,34 @@ final class SocketPulseTest {
   }
 
   @Test
+  void aClientThatSendsMessagesIsPingedOnlyOnceItHasStopped() {
+    watch();
+    for (int i = 1; i <= 10; i++) {
+      loop.nowNanos = i * 2_500_000_000L;
+      pulse.heardFrame();
+      pulse.heardMessage();
+      loop.runTimer(1);
+      assertThat(signsMs.getLast()).isEqualTo(i * 2500L);
+    }
+    assertThat(channel.outboundMessages()).isEmpty();
+
+    loop.runTimer(1);
+    assertThat(loop.millis()).isEqualTo(29_000);
+    assertThat(channel.outboundMessages()).hasSize(1);
+  }
+
+  @Test
+  void aMessageThatWaitedOutAPauseIsNotTakenForNew() {
+    watch();
+    loop.nowNanos = 30_000_000_000L;
+    pulse.heardFrame();
+    pulse.heardMessage();
+    loop.timer.run();
+
+    assertThat(signsMs).containsExactly(0L);
+  }
+
+  @Test
   void aSocketIsClosedAfterAMinuteOfSilence() {
     watch();
     loop.runTimer(15);
