@@ -213,6 +213,10 @@ public final class CommitMarkGossip implements MarkExchange {
     return group < neighbours.size() ? neighbours.get(group) : List.of();
   }
 
+  boolean isOnThisNode(LocalWitness witness) {
+    return cluster.storeTrust().isOnThisNode(witness);
+  }
+
   /** How many each group has, with this host if it is one. */
   int witnessCount() {
     return cluster.storeTrust().witnessCount();
@@ -347,7 +351,7 @@ public final class CommitMarkGossip implements MarkExchange {
       Arrays.stream(shards).filter(Objects::nonNull).forEach(RollbackDetector::unsettle);
       unfinished.set(0, shards.length);
       loop.execute(this::round);
-      loop.execute(stored::repeat);
+      loop.execute(stored::regroup);
     }
   }
 }
