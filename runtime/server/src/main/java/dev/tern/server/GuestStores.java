@@ -5,6 +5,7 @@ import dev.tern.core.directory.Standby;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Address;
 import dev.tern.server.config.NodeConfig;
+import dev.tern.server.sight.GuestRoom;
 import dev.tern.server.sight.PurgeBroadcast.PurgeOrder;
 import dev.tern.store.raft.StoreNode;
 import dev.tern.store.raft.config.StoreSettings;
@@ -50,6 +51,7 @@ final class GuestStores implements GuestDesk, AutoCloseable {
   private static final Duration LEAST_LINGER = Duration.ofSeconds(30);
 
   private final Path root;
+  private final GuestRoom room;
   private final Transport transport;
   private final @Nullable StoreNode holder;
   private final GuestHosting hosting;
@@ -79,6 +81,7 @@ final class GuestStores implements GuestDesk, AutoCloseable {
       NodeConfig config, Transport transport, @Nullable StoreNode holder, GuestHosting hosting) {
     this.config = config;
     this.root = DataFolder.guestsIn(config.dataDir());
+    this.room = new GuestRoom(DataFolder.storeIn(config.dataDir()));
     this.transport = transport;
     this.holder = holder;
     this.hosting = hosting;
@@ -128,7 +131,17 @@ final class GuestStores implements GuestDesk, AutoCloseable {
     if (!guests.isEmpty() && !unfit.isEmpty()) {
       problems.add(objectionToHosting());
     }
+    if (mirrors().findAny().isPresent()) {
+      room.problem(config.name()).ifPresent(problems::add);
+    }
     return problems;
+  }
+
+  /** The guest stores that have not been promoted. */
+  private Stream<StoreNode> mirrors() {
+    return guests.values().stream()
+        .filter(it -> it.whole() == null)
+        .flatMap(it -> Stream.ofNullable(it.store()));
   }
 
   /** What keeps the guests from bearing the loss of another node. */
@@ -229,6 +242,9 @@ final class GuestStores implements GuestDesk, AutoCloseable {
 
   private void round(StoreNode store) {
     try {
+      if (!guests.isEmpty() && room.isShort()) {
+        mirrors().forEach(StoreNode::giveWay);
+      }
       Topology now = topology;
       if (now.version() != judgedVersion) {
         unfit = hosting.objection(GuestSettings.hostsBeside(config), now.schemas());

@@ -70,14 +70,19 @@ record ClusterRoom(List<OfRegion> regions) {
             .filter(it -> it.nearest() == null || holder.name().equals(it.nearest()))
             .mapToLong(OfRegion::dataBytes)
             .sum();
+    long guestBytes = holder.shareOf(copiedBytes) + others.size() * GUEST_LOG_BYTES;
     // A quarter of the free disk may go to the log that the node keeps for its own standby.
-    long diskBytes = (holder.shareOf(copiedBytes) + others.size() * GUEST_LOG_BYTES) * 4 / 3;
+    long diskBytes = guestBytes * 4 / 3;
     return holder
         .stores()
         .flatMap(
             node ->
                 Stream.concat(
-                    shortage(node, "disk", diskBytes - node.freeDiskBytes()),
+                    shortage(
+                        node,
+                        "disk",
+                        Math.max(diskBytes, guestBytes + GuestRoom.reserveBytes(node.storedBytes()))
+                            - node.freeDiskBytes()),
                     shortage(
                         node,
                         "memory",

@@ -41,7 +41,7 @@ record NodeRoom(
   }
 
   /** Unlike a walk, this bears files that the store deletes meanwhile. */
-  private static long bytesIn(File file) {
+  static long bytesIn(File file) {
     return file.listFiles() instanceof File[] files
         ? Arrays.stream(files).mapToLong(NodeRoom::bytesIn).sum()
         : file.length();

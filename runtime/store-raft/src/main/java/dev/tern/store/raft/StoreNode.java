@@ -49,6 +49,7 @@ public final class StoreNode {
 
   private final Loop loop;
   private final StorePlatform platform;
+  private final int groups;
   private final CutNumber cutNumber;
   private final IdentityAgent identity;
   private final CompletableFuture<PlacementAgent> steward = new CompletableFuture<>();
@@ -61,6 +62,7 @@ public final class StoreNode {
       throws IOException {
     this.loop = loop;
     this.platform = platform;
+    groups = settings.groups();
     cutNumber = network.cutNumber();
     identity =
         new IdentityAgent(
@@ -162,6 +164,19 @@ public final class StoreNode {
       return true;
     }
     return false;
+  }
+
+  /**
+   * Has the groups of a guest store that this node holds take no more rows, on any member, for a
+   * few seconds. They can still be promoted.
+   */
+  public void giveWay() {
+    loop.execute(
+        () -> {
+          if (running instanceof Running now) {
+            now.service().giveWay(groups);
+          }
+        });
   }
 
   /** The members of group 0 as far as this node knows, or none if it cannot tell yet. */

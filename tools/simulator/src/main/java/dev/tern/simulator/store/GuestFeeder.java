@@ -133,6 +133,10 @@ final class GuestFeeder {
     growing = false;
   }
 
+  long shipped() {
+    return header.through().position();
+  }
+
   boolean hasShippedAll() {
     return header.through().position() == log.size();
   }

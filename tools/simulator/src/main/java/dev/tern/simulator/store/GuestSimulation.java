@@ -6,6 +6,7 @@ import dev.tern.core.Limits;
 import dev.tern.core.store.StoppedStore;
 import dev.tern.core.store.Store;
 import dev.tern.simulator.store.StoreEpisodes.Episode;
+import dev.tern.store.raft.StoreNode;
 import dev.tern.store.raft.group.ReplicaHealth;
 import dev.tern.store.raft.node.ReplicaPurge.PurgeProgress;
 import dev.tern.store.raft.wire.GroupView;
@@ -82,6 +83,8 @@ public final class GuestSimulation {
       cluster.runMs(0, 8_000);
       if (world.chance(0.2)) {
         erase("secret " + left);
+      } else if (world.chance(0.1)) {
+        runShortOfRoom();
       } else {
         episodes.play(cluster.any(EPISODES));
       }
@@ -90,6 +93,33 @@ public final class GuestSimulation {
     purge(0);
     cluster.machines.forEach(machine -> machine.halt(world.chance(0.5)));
     cluster.machines.forEach(this::requireRows);
+  }
+
+  /** Any one member's disk stops the whole group, which goes on once that has room. */
+  private void runShortOfRoom() {
+    CompletableFuture<Void> end = new CompletableFuture<>();
+    giveWayUntil(anyMember(), end);
+    world.runForMs(1_000);
+    long shipped = feeder.shipped();
+    cluster.runMs(1_000, 6_000);
+    if (feeder.shipped() > shipped) {
+      throw new Violation("GuestGivesWay", "the standby grew while a disk was short of room");
+    }
+    end.complete(null);
+    operator.require("the standby did not go on", () -> {}, () -> feeder.shipped() > shipped);
+    world.count("guest: a disk was short of room");
+  }
+
+  private StoreMachine anyMember() {
+    return cluster.any(
+        cluster.machines.stream().filter(it -> it.health().containsKey(GROUP)).toList());
+  }
+
+  private void giveWayUntil(StoreMachine machine, CompletableFuture<Void> end) {
+    if (!end.isDone()) {
+      machine.ask(StoreNode::giveWay);
+      world.after(300 * World.MS, () -> giveWayUntil(machine, end));
+    }
   }
 
   private void erase(String secret) {
@@ -141,6 +171,9 @@ public final class GuestSimulation {
     cluster.runMs(0, 4_000);
     feeder.stopGrowing();
     operator.require("the standby did not catch up", () -> {}, feeder::hasShippedAll);
+    if (world.chance(0.3)) {
+      giveWayUntil(anyMember(), new CompletableFuture<>());
+    }
     StoreMachine folding = cluster.machines.stream().filter(this::leads).findAny().orElse(null);
     if (folding != null && world.chance(0.5)) {
       world.count("guest: the folding replica lost its disk before the promotion");

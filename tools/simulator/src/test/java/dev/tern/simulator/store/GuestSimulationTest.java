@@ -13,6 +13,7 @@ final class GuestSimulationTest {
       List.of(
           "guest: a follower copied a snapshot",
           "guest: a follower did without a copy",
+          "guest: a disk was short of room",
           "guest: a row was erased",
           "guest: the folding replica lost its disk before the promotion",
           "guest: a disk held every row",

@@ -32,6 +32,7 @@ final class AdmittedReplica {
   final LeaderOperations leadership;
   final SafeToStopCheck spareCheck;
   final BacklogSchedule folding;
+  final DiskShortage shortage;
   private final SnapshotLender lender;
   private final Proposals proposals;
   private final ProposalBatcher beat;
@@ -112,6 +113,7 @@ final class AdmittedReplica {
     folding =
         new BacklogSchedule(
             context, disk, applier.backlog, this::usableBytes, this::dropLogSoon, onFailure);
+    shortage = new DiskShortage(context);
     lender = new SnapshotLender(context, disk);
   }
 
@@ -237,6 +239,7 @@ final class AdmittedReplica {
         leadership.take(envelope);
         spareCheck.take(envelope);
       }
+      case SHORT_OF_ROOM -> shortage.heard(envelope.sender());
       case PIECE_WANTED -> lender.answer(envelope);
       case PIECE -> folding.copier.take(envelope);
       case QUESTION, SALVAGE, SALVAGED, NEEDED, REPLACED, OUTGROWN, PROBE -> {} // Not for JRaft.

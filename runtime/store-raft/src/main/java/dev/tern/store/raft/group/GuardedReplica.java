@@ -392,6 +392,18 @@ final class GuardedReplica implements Replica, ReplicaRun.Owner {
   }
 
   @Override
+  public void announceShortage() {
+    if (member() instanceof AdmittedReplica member) {
+      member.shortage.announce(members());
+    }
+  }
+
+  @Override
+  public @Nullable Address shortOfRoom() {
+    return member() instanceof AdmittedReplica member ? member.shortage.member() : null;
+  }
+
+  @Override
   public void applyBacklog() {
     if (member() instanceof AdmittedReplica member) {
       member.folding.applySoon();

@@ -59,7 +59,9 @@ record RaftEnvelope(
     RECORD_TAKEN,
     /** Asks for a {@link SnapshotPiece}. */
     PIECE_WANTED,
-    PIECE
+    PIECE,
+    /** See {@link DiskShortage}. */
+    SHORT_OF_ROOM
   }
 
   private static final Kind[] KINDS = Kind.values();

@@ -88,6 +88,12 @@ public interface Replica {
    */
   void declareGone(Address member);
 
+  /** Tells the members that this disk has no room to spare. Repeat it each second, on the loop. */
+  void announceShortage();
+
+  /** A member that has lately announced a shortage, or null. Ask it on the loop. */
+  @Nullable Address shortOfRoom();
+
   /**
    * Has the machine apply the entries that it has put off, if any, and gives up what was being
    * copied of another replica's snapshot. Call it on the loop.

@@ -148,11 +148,27 @@ public final class ReplicaService {
       return;
     }
     Function<byte[], ReplicaReply> done = result -> new ReplicaReply(id, Verdict.DONE, result);
+    Consumer<ReplicaReply> respond = it -> answer.give(it, List.of());
     loop.execute(
-        () ->
-            group
-                .replica()
-                .propose(entry, replying(group, id, done, it -> answer.give(it, List.of()))));
+        () -> {
+          if (group.replica().shortOfRoom() instanceof Address member
+              && StandbyEntries.canWaitForRoom(new Input(entry))) {
+            respond.accept(
+                ReplicaReply.refusal(
+                    id, Verdict.LATER, member.node() + " has no room on its disk for a guest"));
+          } else {
+            group.replica().propose(entry, replying(group, id, done, respond));
+          }
+        });
+  }
+
+  /** Has each group that is held here take no more that is shipped, for a few seconds. */
+  public void giveWay(int groups) {
+    for (int number = 0; number < groups; number++) {
+      if (holdings.get(number) instanceof LocalReplica group) {
+        group.replica().announceShortage();
+      }
+    }
   }
 
   private List<Address> whomToAsk(int number, @Nullable LocalReplica group) {

@@ -1,0 +1,63 @@
+package dev.tern.server.sight;
+
+import dev.tern.store.raft.group.log.DurableFolders;
+import java.nio.file.Path;
+import java.util.Optional;
+
+/**
+ * Whether a node's disk has room for other regions' guests, beside a reserve for the node's own
+ * store. Its own replicas would stop on a full disk, while a standby only falls behind.
+ */
+public final class GuestRoom {
+  /** For the logs. */
+  private static final long LEAST_RESERVE_BYTES = 512 << 20;
+
+  /** For merges, and what snapshots keep alive. It comes to about half of the tables. */
+  private static final int STORED_PARTS = 4;
+
+  /** Guests go on once there is one part in this many more, so that they do not go by fits. */
+  private static final int SLACK_PARTS = 4;
+
+  private static final long MEASURE_EVERY_NANOS = 1_000_000_000;
+
+  private final Path store;
+  private long measureAtNanos = System.nanoTime();
+  private volatile long lackingBytes;
+
+  /** {@code store} is the folder of the node's own. */
+  public GuestRoom(Path store) {
+    this.store = store;
+  }
+
+  /** {@code storedBytes} counts a file again for each link to it. */
+  static long reserveBytes(long storedBytes) {
+    return LEAST_RESERVE_BYTES + storedBytes / STORED_PARTS;
+  }
+
+  /** Whether the guests are to give way. It reads the disk now and then. One thread may call it. */
+  public boolean isShort() {
+    if (System.nanoTime() - measureAtNanos >= 0) {
+      measureAtNanos = System.nanoTime() + MEASURE_EVERY_NANOS;
+      note(NodeRoom.bytesIn(store.toFile()), DurableFolders.usableBytes(store));
+    }
+    return lackingBytes > 0;
+  }
+
+  void note(long storedBytes, long freeBytes) {
+    long reserveBytes = reserveBytes(storedBytes);
+    lackingBytes =
+        lackingBytes > 0 || freeBytes < reserveBytes
+            ? Math.max(0, reserveBytes + reserveBytes / SLACK_PARTS - freeBytes)
+            : 0;
+  }
+
+  /** What the operator is to be told of a node. Any thread may ask. */
+  public Optional<String> problem(String node) {
+    long lacking = lackingBytes;
+    return lacking == 0
+        ? Optional.empty()
+        : Optional.of(
+            "%s lacks %d MiB of disk, so the standbys and spares on it take no more. Add disk or store nodes"
+                .formatted(node, Math.ceilDiv(lacking, 1 << 20)));
+  }
+}
