@@ -6,13 +6,18 @@ import dev.tern.core.directory.Topology;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntToLongFunction;
 
 /**
  * Which regions a region would have as its standby and its spare: those that it has, while they
- * will do, and otherwise the nearest.
+ * will do, and otherwise the nearest. For a standby, a region counts as further for each other copy
+ * that it holds, so that standbys spread over the regions that are near.
+ *
+ * @param own the region that chooses
  */
 record HolderChoice(
     Topology topology,
+    int own,
     Standby plan,
     List<MembershipStatus.Link> links,
     Map<Integer, Long> roundTripMs) {
@@ -21,6 +26,9 @@ record HolderChoice(
 
   private static final long ANSWERING_MS = 1500;
   private static final long LEAST_GAIN_MS = 5;
+
+  /** A region bears up to so much more round trip, to spare another's disks a further copy. */
+  private static final long SHARING_MS = 120;
 
   /** No healthy link is silent for so long. */
   private static final long SUSPECT_MS = 800;
@@ -39,7 +47,7 @@ record HolderChoice(
   int standby(int shunned) {
     int present = eligible(plan.region()) ? plan.region() : 0;
     boolean stays = present != shunned && heardWithin(present, KEPT_THROUGH_MS);
-    int best = stays || nearestBut(present) == 0 ? present : nearestBut(present);
+    int best = stays || bestBut(present) == 0 ? present : bestBut(present);
     return best == 0 ? leaver() : best;
   }
 
@@ -70,10 +78,25 @@ record HolderChoice(
   }
 
   /** By a tenth, so that two which lie about as far do not take turns. */
-  boolean anotherIsNearer() {
-    return roundTripMs.get(nearestBut(plan.region())) instanceof Long otherMs
+  boolean anotherIsBetter() {
+    int other = bestBut(plan.region());
+    return roundTripMs.get(other) instanceof Long otherMs
         && roundTripMs.get(plan.region()) instanceof Long presentMs
-        && otherMs + Math.max(LEAST_GAIN_MS, otherMs / 10) < presentMs;
+        && otherMs + sharingMs(other) + Math.max(LEAST_GAIN_MS, otherMs / 10)
+            < presentMs + sharingMs(plan.region());
+  }
+
+  private long sharingMs(int holder) {
+    return SHARING_MS
+        * topology.regions().stream()
+            .filter(it -> it.id() != own && !it.standing().gone())
+            .map(Topology.Region::standby)
+            .filter(it -> it.site() == holder || comingStandby(it) == holder)
+            .count();
+  }
+
+  private static int comingStandby(Standby of) {
+    return of.successor() == 0 ? of.region() : of.successor();
   }
 
   boolean bothSilent() {
@@ -89,9 +112,9 @@ record HolderChoice(
     return links.stream().anyMatch(it -> it.region() != plan.region() && eligible(it.region()));
   }
 
-  /** The nearest that answers and is neither the standby nor the spare; or 0. */
+  /** The best that answers and is neither the standby nor the spare; or 0. */
   int third() {
-    return nearestBut(plan.region(), plan.spare());
+    return first(plan.region(), plan.spare(), this::sharingMs);
   }
 
   private boolean heardWithin(int id, long ms) {
@@ -108,14 +131,22 @@ record HolderChoice(
 
   /** The nearest that answers, leaving one out; or 0. */
   int nearestBut(int other) {
-    return nearestBut(other, other);
+    return first(other, other, _ -> 0);
   }
 
-  private int nearestBut(int one, int other) {
+  /** The best for a standby that answers, leaving one out; or 0. */
+  int bestBut(int other) {
+    return first(other, other, this::sharingMs);
+  }
+
+  private int first(int one, int other, IntToLongFunction furtherMs) {
     return links.stream()
         .filter(it -> it.region() != one && it.region() != other && answers(it))
         .min(
-            Comparator.comparingLong(it -> roundTripMs.getOrDefault(it.region(), it.roundTripMs())))
+            Comparator.comparingLong(
+                it ->
+                    roundTripMs.getOrDefault(it.region(), it.roundTripMs())
+                        + furtherMs.applyAsLong(it.region())))
         .map(MembershipStatus.Link::region)
         .orElse(0);
   }

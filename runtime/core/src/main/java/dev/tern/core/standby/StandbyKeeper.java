@@ -193,7 +193,8 @@ public final class StandbyKeeper {
    */
   private void decide(Shipping shipping, Standby plan) {
     HolderChoice choice =
-        new HolderChoice(cluster.topology(), plan, cluster.links(), leastRoundTripMs);
+        new HolderChoice(
+            cluster.topology(), cluster.region(), plan, cluster.links(), leastRoundTripMs);
     if (plan.region() == 0 && !choice.allAnswer() && loop.millis() - startedAtMs < CHOOSE_BY_MS) {
       return;
     }
@@ -286,10 +287,10 @@ public final class StandbyKeeper {
     if (fillsAnother(plan)) {
       return choice.willDo(plan.successor()) && (!keepsUp || mustGo(choice)) ? plan.successor() : 0;
     }
-    int nearest = choice.nearestBut(plan.region());
-    if (mustGo(choice) && nearest != 0) {
+    int best = choice.bestBut(plan.region());
+    if (mustGo(choice) && best != 0) {
       // The spare's region can be filled only once the standby does without it.
-      return nearest == plan.spare()
+      return best == plan.spare()
               && (choice.third() == 0
                   || (!stranded
                       && !outrun()
@@ -311,10 +312,9 @@ public final class StandbyKeeper {
 
   private Standby succeeded(HolderChoice choice) {
     Standby plan = choice.plan();
-    int nearest = choice.nearestBut(plan.successor());
     return !fillsAnother(plan) && mustGo(choice)
-        ? plan.succeeded(0).withSuccessor(nearest)
-        : plan.succeeded(nearest);
+        ? plan.succeeded(0).withSuccessor(choice.bestBut(plan.successor()))
+        : plan.succeeded(choice.nearestBut(plan.successor()));
   }
 
   private boolean mustGo(HolderChoice choice) {
@@ -374,9 +374,9 @@ public final class StandbyKeeper {
     }
   }
 
-  /** The nearest region may join last, and a region that starts measures long round trips. */
+  /** Other regions may join or choose later, and one that starts measures long round trips. */
   private boolean isOutdone(HolderChoice choice) {
-    return loop.millis() < newUntilMs && choice.anotherIsNearer();
+    return loop.millis() < newUntilMs && choice.anotherIsBetter();
   }
 
   private boolean broken() {

@@ -16,7 +16,7 @@ record ClusterRoom(List<OfRegion> regions) {
   private static final long JVM_BYTES = 256 << 20;
 
   /**
-   * @param nearest the region that it would choose, or null if it cannot tell
+   * @param nearest the region that is nearest to it, or null if it cannot tell
    * @param whole whether all its nodes answered
    */
   record OfRegion(String name, @Nullable String nearest, boolean whole, List<NodeRoom> nodes) {
@@ -61,15 +61,17 @@ record ClusterRoom(List<OfRegion> regions) {
         .or(() -> regions.stream().flatMap(this::shortagesOf).findFirst());
   }
 
-  /** Any other region may choose it as its spare. */
+  /** Any other region may choose it as its spare, or as its standby if it holds none. */
   private Stream<String> shortagesOf(OfRegion holder) {
     List<OfRegion> others =
         regions.stream().filter(it -> !it.equals(holder) && it.ships()).toList();
-    long copiedBytes =
+    long nearestBytes =
         others.stream()
             .filter(it -> it.nearest() == null || holder.name().equals(it.nearest()))
             .mapToLong(OfRegion::dataBytes)
             .sum();
+    long copiedBytes =
+        others.stream().mapToLong(OfRegion::dataBytes).reduce(nearestBytes, Math::max);
     long guestBytes = holder.shareOf(copiedBytes) + others.size() * GUEST_LOG_BYTES;
     // A quarter of the free disk may go to the log that the node keeps for its own standby.
     long diskBytes = guestBytes * 4 / 3;

@@ -12,10 +12,22 @@ class ClusterRoomTest {
   private static final long GIB = 1L << 30;
 
   @Test
-  void onlyARegionThatIsNearestToOthersNeedsTheDiskForThem() {
+  void aRegionThatIsNearestToOthersNeedsTheDiskForThem() {
     assertThat(with(region("west", "east", 81, 2)).obstacle()).isEmpty();
     assertThat(with(region("west", "east", 80, 2)).obstacle())
         .contains("west-1 lacks 683 MiB of disk");
+  }
+
+  @Test
+  void oneThatIsNearestToNoneNeedsItForOne() {
+    ClusterRoom room =
+        new ClusterRoom(
+            List.of(
+                region("east", "west", 41, 2),
+                region("west", "east", 81, 2),
+                region("south", "west", 40, 2)));
+
+    assertThat(room.obstacle()).contains("south-1 lacks 683 MiB of disk");
   }
 
   @Test
@@ -32,7 +44,7 @@ class ClusterRoomTest {
 
   private static ClusterRoom with(OfRegion west) {
     return new ClusterRoom(
-        List.of(region("east", "west", 41, 2), west, region("south", "west", 1, 2)));
+        List.of(region("east", "west", 41, 2), west, region("south", "west", 41, 2)));
   }
 
   private static OfRegion region(String name, String nearest, long diskGib, long memoryGib) {
