@@ -28,6 +28,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class GuestSimulation {
   private static final int MAX_EPISODES = 5;
+
+  /** No backlog grows so long in a seed, so whatever needs it applied must say so. */
+  private static final long UNREACHED_LOG_BYTES = 1 << 23;
+
   private static final String GROUP = GroupView.nameOf(0);
   private static final List<Episode> EPISODES =
       List.of(
@@ -68,7 +72,7 @@ public final class GuestSimulation {
             false,
             List.of(Limits.SHARDS - 1),
             drawn.replaceAfterMs(),
-            1L << world.random().nextInt(13, 17),
+            world.chance(0.2) ? UNREACHED_LOG_BYTES : 1L << world.random().nextInt(13, 17),
             drawn.scrubIntervalMs(),
             drawn.mishaps());
     return StoreSimulation.run(seed, world, shape, it -> new GuestSimulation(it).play());
