@@ -269,7 +269,7 @@ public record SchemaHistory(
         builds,
         secret,
         upToDate,
-        addedFields.following(latest, build),
+        withUnknownFields().following(latest, build),
         removedTasksWith(Stream.of(), build),
         uncountedDrops.following(latest, build));
   }
@@ -403,8 +403,17 @@ public record SchemaHistory(
   private AddedFields addedFieldsWith(SchemaHistory backup, Schema last) {
     return addedFields
         .following(latest, last)
-        .and(backup.addedFields)
+        .and(backup.withUnknownFields())
         .following(backup.latest, last);
+  }
+
+  /** Whether a state may lack a field that an early release did not record as added. */
+  boolean mayLackUnknownFields() {
+    return !latest.hasTasks() && deployed.size() >= 2;
+  }
+
+  private AddedFields withUnknownFields() {
+    return mayLackUnknownFields() ? addedFields.andPerhapsAllOf(latest) : addedFields;
   }
 
   /**
@@ -456,9 +465,7 @@ public record SchemaHistory(
         (flags & HAS_REGIONS) != 0 ? in.readList(Input::readVarInt) : List.of(),
         readAddedFields(flags, latest, in),
         (flags & HAS_REMOVED_TASKS) != 0 ? in.readList(Input::readString) : List.of(),
-        (flags & HAS_UNCOUNTED_DROPS) != 0
-            ? UncountedDrops.read(in)
-            : UncountedDrops.NONE.andAllOf(latest));
+        (flags & HAS_UNCOUNTED_DROPS) != 0 ? UncountedDrops.read(in) : UncountedDrops.ALL);
   }
 
   private static AddedFields readAddedFields(int flags, Schema latest, Input in) {

@@ -93,6 +93,9 @@ final class StoreMachine {
   /** Whether its configuration names the nodes that came after the founders. */
   boolean knowsSeeds = true;
 
+  /** Its {@code store.seeds}, if it does not. */
+  List<Address> oldSeeds = List.of();
+
   /** Its {@code store.directory}, if it joins a directory that was founded without it. */
   List<Address> directorySeeds = List.of();
 
@@ -293,6 +296,10 @@ final class StoreMachine {
     if (running instanceof Running now) {
       now.loop().execute(() -> request.accept(now.adapters()));
     }
+  }
+
+  String region() {
+    return self.address().region();
   }
 
   boolean isReady() {
