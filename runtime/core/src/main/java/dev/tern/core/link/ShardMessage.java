@@ -74,7 +74,7 @@ public sealed interface ShardMessage {
     }
   }
 
-  /** An await from a topic to the topic in its actor's region, or a change on the way back. */
+  /** What passes between a topic and the one in its actor's region, or a roll call of many. */
   record Watching(ActorId actor, CallMessage message) implements AboutActor {}
 
   /** A message about any number of shards' marks, whichever one its envelope names. */

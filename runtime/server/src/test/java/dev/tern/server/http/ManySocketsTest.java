@@ -182,7 +182,10 @@ class ManySocketsTest {
     unparsed.parsed(new PingWebSocketFrame());
     assertThat(unparsed.count()).isEqualTo(60_000);
 
-    unparsed.parsed(new TextWebSocketFrame("{}"));
+    unparsed.parsed(new TextWebSocketFrame("x".repeat(20_000 - 6)));
+    assertThat(unparsed.count()).isEqualTo(40_000);
+
+    unparsed.parsed(new TextWebSocketFrame("x".repeat(40_000 - 100)));
     assertThat(unparsed.count()).isZero();
   }
 
