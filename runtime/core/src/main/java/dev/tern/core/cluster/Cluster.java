@@ -17,6 +17,9 @@ public interface Cluster extends Routes {
   /** The host believed to own a shard in another region, or null if none is known. */
   @Nullable Peer owner(int region, int shard);
 
+  /** The address of that host. */
+  @Nullable Address addressOfOwner(int region, int shard);
+
   /**
    * For a shard that this host holds: how long ago its owner in another region last echoed a
    * heartbeat. Under 700 ms on a healthy link; it keeps growing while either direction is cut.

@@ -271,9 +271,16 @@ public final class Membership extends ViewRoutes implements Cluster {
       Address owner = owner(shard);
       return owner == null ? null : parts.network().peer(owner);
     }
-    RemoteRegion far = abroad.region(region);
-    RemoteHost owner = far == null ? null : far.owner(shard);
-    return owner == null ? null : owner.peer();
+    return ownerAbroad(region, shard) instanceof RemoteHost owner ? owner.peer() : null;
+  }
+
+  @Override
+  public @Nullable Address addressOfOwner(int region, int shard) {
+    return ownerAbroad(region, shard) instanceof RemoteHost owner ? owner.address() : null;
+  }
+
+  private @Nullable RemoteHost ownerAbroad(int region, int shard) {
+    return abroad.region(region) instanceof RemoteRegion far ? far.owner(shard) : null;
   }
 
   @Override

@@ -31,6 +31,10 @@ final class RemoteHost {
     this.address = address;
   }
 
+  Address address() {
+    return address;
+  }
+
   Peer peer() {
     if (peer == null) {
       peer = network.peer(address);

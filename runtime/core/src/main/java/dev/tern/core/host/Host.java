@@ -46,6 +46,7 @@ import dev.tern.core.shard.WakePacer;
 import dev.tern.core.shard.WallClocks;
 import dev.tern.core.sight.ActorInspection;
 import dev.tern.core.sight.CallMeters;
+import dev.tern.core.standby.EarlyInbox;
 import dev.tern.core.standby.GatedDirectory;
 import dev.tern.core.standby.HostStandby;
 import dev.tern.core.standby.NeedsNetwork;
@@ -152,8 +153,9 @@ public final class Host implements ShardHost {
           CallMessage message = CallMessage.read(in);
           calls.receive(callers.answerTo(from, message), message);
         });
-    withNeeds.listenPlainly(
-        Protocol.SHARD, (from, message) -> door.receive(from, ShardEnvelope.read(message)));
+    Network.Receiver shards = (from, message) -> door.receive(from, ShardEnvelope.read(message));
+    withNeeds.listenPlainly(Protocol.SHARD, shards);
+    network.listen(Protocol.EARLY, new EarlyInbox(loop, shards));
     RecoveryHandler desk =
         new RecoveryHandler(
             context,

@@ -61,7 +61,19 @@ public final class RegionLinks {
     if (region == cluster.region()) {
       return owner.send(gate.withNeeds(envelope));
     }
-    return gated ? gate.send(owner, envelope) : owner.send(envelope);
+    return gated ? sendAbroad(owner, envelope) : owner.send(envelope);
+  }
+
+  /** Sends to a host of another region, through the standby's gate. */
+  public boolean sendAbroad(Peer to, ShardEnvelope envelope) {
+    return switch (envelope.body()) {
+      case ShardMessage.Forward _,
+          ShardMessage.Returned _,
+          ShardMessage.Relay _,
+          ShardMessage.Relayed _ ->
+          gate.sendEarly(to, cluster.addressOfOwner(envelope.to(), envelope.shard()), envelope);
+      default -> gate.send(to, envelope);
+    };
   }
 
   public boolean reachable(int region, int shard) {

@@ -29,5 +29,7 @@ public enum Protocol {
   /** Between the hosts of a region that has a standby: another message, with what it rests on. */
   NEEDS,
   /** Between a store node and the regions that hold its region's standby and spare. */
-  STANDBY
+  STANDBY,
+  /** To a host abroad: a {@link #SHARD} message that waits there for its sender's standby. */
+  EARLY
 }

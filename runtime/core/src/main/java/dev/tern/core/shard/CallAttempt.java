@@ -289,11 +289,11 @@ public final class CallAttempt implements Runnable, UpdateOrigin {
    * abroad would save the answer, and a confirmed order is never taken back from another region.
    */
   private void send(Message reply, Answer answer) {
-    if (forwardedIn != null
+    if (reply instanceof ShardEnvelope envelope
         && shard != null
         && !(answer instanceof Answer.Refused || answer instanceof Answer.InDoubt)
         && (CallMessage.isOfActor(call.ticket()) || method.type().instances() == Instances.MULTI)) {
-      shard.host().standby().gate().send(answerTo, reply);
+      shard.host().links().sendAbroad(answerTo, envelope);
     } else {
       answerTo.send(reply);
     }

@@ -63,6 +63,11 @@ final class HolderFeed {
     return held == null ? LogPoint.START : held;
   }
 
+  /** How far it will hold the log if all that is on its way arrives. */
+  long sentThrough() {
+    return sent;
+  }
+
   /** Whether the holder needs entries that the log no longer has. */
   boolean outOfLog() {
     return outOfLog;

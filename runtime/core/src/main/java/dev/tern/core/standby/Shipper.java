@@ -8,7 +8,9 @@ import dev.tern.core.store.LogVector;
 import dev.tern.core.store.ShippingProgress;
 import dev.tern.core.store.ShippingProgress.State;
 import dev.tern.core.store.ShippingProgress.Successor;
+import dev.tern.core.store.StoredNotice;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +56,7 @@ public final class Shipper {
   private final HolderFeed standby;
   private final HolderFeed spare;
   private final LagGauge lag;
+  private final StoredNotices notices;
   private final long endAtStart;
   private final ArrayDeque<Poll> polls = new ArrayDeque<>();
   private LogVector stored;
@@ -93,6 +96,7 @@ public final class Shipper {
         new HolderFeed(loop, log, this::keep, it -> counts(it, Role.SPARE), this::advanced);
     this.endAtStart = log.end();
     this.lag = new LagGauge(loop);
+    this.notices = new StoredNotices(loop, this::pump);
     loop.execute(this::tick);
   }
 
@@ -111,6 +115,13 @@ public final class Shipper {
             gathering = false;
             pump();
           });
+    }
+  }
+
+  /** Serves {@link dev.tern.core.store.Shipping#hurry}. */
+  public void hurry(StoredNotice notice) {
+    if (notice.term() == plan.term() && succession == null) {
+      notices.add(notice);
     }
   }
 
@@ -224,6 +235,7 @@ public final class Shipper {
     }
     // A snapshot shows entries whose needs may not be held, so it must precede the term's first.
     copy.pump(!gated());
+    passOnNotices();
     boolean late = standby.lagMs() > LATE_MS;
     long held = stored.position(group);
     caughtUp |=
@@ -243,6 +255,17 @@ public final class Shipper {
     outrun = isOutrun();
     if (succession != null) {
       succession.pump(outrun && (sealed || standby.outOfLog()));
+    }
+  }
+
+  /** Only where the standby's answer would count here, for the receiver cannot judge that. */
+  private void passOnNotices() {
+    List<StoredNotice> due = notices.takeThrough(standby.sentThrough());
+    if (!due.isEmpty()
+        && standby.known()
+        && !holderWentBack()
+        && plan.revisionOf(log.vector()) <= plan.revision()) {
+      link.passOn(plan.region(), group, due);
     }
   }
 

@@ -1,9 +1,11 @@
 package dev.tern.core.standby;
 
 import dev.tern.api.spi.Output;
+import dev.tern.core.Check;
 import dev.tern.core.budget.ByteBudget;
 import dev.tern.core.cluster.Routes;
 import dev.tern.core.directory.Standby;
+import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Message;
 import dev.tern.core.port.Peer;
@@ -13,9 +15,13 @@ import dev.tern.core.store.LogVector;
 import dev.tern.core.store.Shipping;
 import dev.tern.core.store.ShippingProgress;
 import dev.tern.core.store.Store;
+import dev.tern.core.store.StoredNotice;
 import java.util.ArrayDeque;
 import java.util.BitSet;
+import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A host's second output gate. What would have an effect in another region waits here until the
@@ -33,6 +39,11 @@ public final class StandbyGate {
 
   /** For so long a build with no marked method bears with holders that are far behind. */
   static final long SLOWNESS_BORNE_MS = 30_000;
+
+  /** Each that leaves early is sent twice, and costs a few messages for each group. */
+  private static final int MOST_EARLY = 32;
+
+  private static final int MOST_EARLY_BYTES = 16 << 10;
 
   private static final int OVERHEAD_BYTES = 128;
   private static final int POLL_AGAIN_MS = 20;
@@ -76,6 +87,7 @@ public final class StandbyGate {
   private final ByteBudget held;
   private long dropped;
   private boolean sweeping;
+  private int early;
 
   public StandbyGate(Loop loop, Store store, Routes routes, ByteBudget held) {
     this.held = held;
@@ -191,10 +203,67 @@ public final class StandbyGate {
     if (isSafe(seen())) {
       return to.send(message);
     }
+    return hold(to, encode(message));
+  }
+
+  /**
+   * As {@link #send}, for a shard's message that a caller waits for. It may also leave now, and
+   * wait in the receiver's {@link EarlyInbox}.
+   *
+   * @param host where the peer is believed to be. If it is not, the message is only no sooner.
+   */
+  public boolean sendEarly(Peer to, @Nullable Address host, Message message) {
+    if (host == null || !mayLeaveEarly() || !(store.shipping() instanceof Shipping shipping)) {
+      return send(to, message);
+    }
+    Encoded encoded = encode(message);
+    if (encoded.bytes().size() > MOST_EARLY_BYTES) {
+      return hold(to, encoded);
+    }
+    LogVector needs = seen();
+    long ticket = loop.random().nextLong();
+    byte[] envelope = encoded.bytes().toBytes();
+    Runnable again =
+        () -> {
+          early--;
+          to.send(new EarlyMessage.Sent(ticket, List.of(), envelope));
+        };
+    if (!hold(leaving, needs, envelope.length, again, () -> early--)) {
+      return false;
+    }
+    early++;
+    List<Integer> groups =
+        IntStream.range(0, store.groups())
+            .filter(it -> stored.position(it) < needs.position(it))
+            .boxed()
+            .toList();
+    Check.that(!groups.isEmpty(), "a message would pass its receiver's inbox unchecked");
+    to.send(new EarlyMessage.Sent(ticket, groups, envelope));
+    groups.forEach(
+        it -> shipping.hurry(it, new StoredNotice(needs.term(), needs.position(it), host, ticket)));
+    return true;
+  }
+
+  /** Whether what is seen waits for nothing but entries, and for no holder but the standby. */
+  private boolean mayLeaveEarly() {
+    LogVector needs = seen();
+    return !isSafe(needs)
+        && early < MOST_EARLY
+        && plan.phase() == Standby.Phase.READY
+        && plan.successor() == 0
+        && needs.term() == stored.term()
+        && plan.revisionOf(needs) <= plan.revisionOf(stored)
+        && !isLate();
+  }
+
+  private static Encoded encode(Message message) {
     Output bytes = new Output(OVERHEAD_BYTES);
     message.write(bytes);
-    Message encoded = new Encoded(message.protocol(), message.patient(), bytes);
-    return hold(leaving, seen(), bytes.array().length, () -> to.send(encoded), () -> {});
+    return new Encoded(message.protocol(), message.patient(), bytes);
+  }
+
+  private boolean hold(Peer to, Encoded message) {
+    return hold(leaving, seen(), message.bytes().array().length, () -> to.send(message), () -> {});
   }
 
   private boolean hold(

@@ -1,6 +1,8 @@
 package dev.tern.core.standby;
 
 import dev.tern.core.port.Result;
+import dev.tern.core.store.StoredNotice;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** The way to the {@link StandbyGroup}s that other regions keep for one site of one region. */
@@ -12,4 +14,10 @@ public interface StandbyLink {
    * @param holder the id of the standby or the spare
    */
   void request(int holder, int group, StandbyRequest request, Consumer<Result<StandbyReply>> done);
+
+  /**
+   * Has the holder log a request after those made before, and then {@linkplain StoredNotices#give
+   * give} the notices. It may be lost.
+   */
+  default void passOn(int holder, int group, List<StoredNotice> notices) {}
 }

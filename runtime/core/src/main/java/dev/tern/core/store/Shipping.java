@@ -27,4 +27,7 @@ public interface Shipping {
    * @param stored all that the asker knows to be stored, of any group
    */
   void progress(int group, LogVector stored, Consumer<Result<ShippingProgress>> done);
+
+  /** Has a group's leader ship at once, and pass the notice on to the standby. It may be lost. */
+  void hurry(int group, StoredNotice notice);
 }

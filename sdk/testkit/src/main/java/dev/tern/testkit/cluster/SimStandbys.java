@@ -5,6 +5,7 @@ import dev.tern.core.directory.Standby;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
+import dev.tern.core.port.Network;
 import dev.tern.core.port.Result;
 import dev.tern.core.standby.WayToHolder;
 import dev.tern.testkit.world.SimGuestStore;
@@ -36,6 +37,7 @@ public final class SimStandbys {
 
   private final Map<SimProcess, Topology> known = new HashMap<>();
   private final Map<SimProcess, Map<Integer, WayToHolder>> ways = new HashMap<>();
+  private final Map<SimProcess, Network> networks = new HashMap<>();
   private final Set<Integer> unableToFound = new HashSet<>();
 
   SimStandbys(SimCluster cluster) {
@@ -100,12 +102,18 @@ public final class SimStandbys {
     }
   }
 
+  private Network networkOf(SimRegion site) {
+    return networks.computeIfAbsent(
+        site.store().process(),
+        it -> cluster.internet.bind(it, new Address(site.name(), "store", networks.size() + 1, 0)));
+  }
+
   private void host(SimRegion site, int id, Topology.Region guest) {
     Standby plan = guest.standby();
     if (plan.since(id) != 0 && !unableToFound.contains(id)) {
       guests.computeIfAbsent(
           new GuestName(guest.id(), id, plan.since(id)),
-          _ -> new SimGuestStore(site.store(), plan.groups()));
+          _ -> new SimGuestStore(site.store(), networkOf(site), plan.groups()));
     }
     if (plan.site() == id) {
       SimGuestStore disks =

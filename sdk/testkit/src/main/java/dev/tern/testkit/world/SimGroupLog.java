@@ -9,10 +9,14 @@ import dev.tern.core.standby.ShippedEntry;
 import dev.tern.core.standby.ShippedLog;
 import dev.tern.core.standby.Shipper;
 import dev.tern.core.standby.StandbyLink;
+import dev.tern.core.standby.StandbyReply;
+import dev.tern.core.standby.StandbyRequest;
 import dev.tern.core.store.LogVector;
+import dev.tern.core.store.StoredNotice;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -120,12 +124,24 @@ public final class SimGroupLog {
       leader.shipper().close();
     }
     StandbyLink delayed =
-        (holder, number, request, done) ->
-            store
-                .process()
-                .at(world.nanos() + delayNanos, () -> link.request(holder, number, request, done));
+        new StandbyLink() {
+          @Override
+          public void request(
+              int holder, int number, StandbyRequest request, Consumer<Result<StandbyReply>> done) {
+            delay(() -> link.request(holder, number, request, done));
+          }
+
+          @Override
+          public void passOn(int holder, int number, List<StoredNotice> notices) {
+            delay(() -> link.passOn(holder, number, notices));
+          }
+        };
     Shipper shipper = new Shipper(store.process().newLoop(), group, plan, new View(link), delayed);
     leader = new Leader(plan, link, shipper);
+  }
+
+  private void delay(Runnable sending) {
+    store.process().at(world.nanos() + delayNanos, sending);
   }
 
   private final class View implements ShippedLog {

@@ -1,5 +1,6 @@
 package dev.tern.testkit.world;
 
+import dev.tern.core.port.Network;
 import dev.tern.core.standby.LogPoint;
 import dev.tern.core.standby.ShippedEntry;
 import dev.tern.core.standby.StandbyGroup;
@@ -14,10 +15,13 @@ import org.jspecify.annotations.Nullable;
 /** What a standby or a spare keeps of another region's store, on the disks of its own. */
 public final class SimGuestStore {
   final SimStore host;
+  final Network network;
   final ShardTables tables;
   private final List<GroupRows> groups;
 
-  public SimGuestStore(SimStore host, int groups) {
+  /** {@code network} is that of the host's process. */
+  public SimGuestStore(SimStore host, Network network, int groups) {
+    this.network = network;
     this.host = host;
     this.tables = new ShardTables(groups);
     this.groups = IntStream.range(0, groups).mapToObj(GroupRows::new).toList();

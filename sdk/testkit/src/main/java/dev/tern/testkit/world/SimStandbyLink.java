@@ -9,7 +9,9 @@ import dev.tern.core.standby.StandbyHeader;
 import dev.tern.core.standby.StandbyLink;
 import dev.tern.core.standby.StandbyReply;
 import dev.tern.core.standby.StandbyRequest;
+import dev.tern.core.standby.StoredNotices;
 import dev.tern.core.standby.WayToHolder;
+import dev.tern.core.store.StoredNotice;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -64,6 +66,25 @@ public final class SimStandbyLink implements StandbyLink {
           return StandbyReply.read(new Input(reply.write(new Output()).toBytes()));
         },
         done);
+  }
+
+  @Override
+  public void passOn(int holder, int group, List<StoredNotice> notices) {
+    run(
+        holder,
+        () -> "to group " + group + " at " + holder + ": " + notices,
+        guest -> {
+          StandbyHeader header = guest.group(group).apply(new StandbyRequest.Ask()).header();
+          world.count("standby: it was asked to tell a receiver");
+          guest
+              .host
+              .process()
+              .at(
+                  world.nanos() + guest.host.writeNanos(),
+                  () -> StoredNotices.give(notices, group, header, guest.network));
+          return header;
+        },
+        _ -> {});
   }
 
   <T> void run(

@@ -12,6 +12,7 @@ import dev.tern.core.store.Shipping;
 import dev.tern.core.store.ShippingProgress;
 import dev.tern.core.store.StoppedStore;
 import dev.tern.core.store.Store;
+import dev.tern.core.store.StoredNotice;
 import dev.tern.core.store.StoredShard;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -392,6 +393,18 @@ public final class SimStore {
             }
           },
           done);
+    }
+
+    @Override
+    public void hurry(int group, StoredNotice notice) {
+      reads.poll(
+          () -> "hurry group " + group + " for " + notice,
+          _ -> {
+            if (logs.get(group).shipper() instanceof Shipper shipper) {
+              shipper.hurry(notice);
+            }
+          },
+          _ -> {});
     }
 
     @Override

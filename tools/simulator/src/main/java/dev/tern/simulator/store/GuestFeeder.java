@@ -163,11 +163,11 @@ final class GuestFeeder {
 
   /** Each needs an entry of another group, so that some are held before they are applied. */
   private void commit(Batch batch) {
-    add(RegionRequests.commit(Batch.commitOf(batch), START.raised(1, log.size() + 1)));
+    add(RegionRequests.commit(Batch.commitOf(batch), START.raised(1, log.size() + 1L)));
   }
 
   private void add(byte[] entry) {
-    long index = log.size() + 1;
+    long index = log.size() + 1L;
     unchecked(() -> source.apply(index, 1, new Input(entry)));
     log.add(Objects.requireNonNull(StandbyEntries.shipped(index, 1, new Input(entry))));
   }

@@ -6,6 +6,7 @@ import dev.tern.core.port.Result;
 import dev.tern.core.store.LogVector;
 import dev.tern.core.store.Shipping;
 import dev.tern.core.store.ShippingProgress;
+import dev.tern.core.store.StoredNotice;
 import dev.tern.store.raft.wire.StoreMessage;
 import java.util.List;
 import java.util.function.Consumer;
@@ -47,5 +48,14 @@ final class RaftShipping implements Shipping {
     groups
         .get(group)
         .request(StoreMessage.Action.SHIPPING_PROGRESS, known, ShippingProgress::read, done);
+  }
+
+  @Override
+  public void hurry(int group, StoredNotice notice) {
+    Output body = new Output(64);
+    notice.write(body);
+    groups
+        .get(group)
+        .request(StoreMessage.Action.HURRY_SHIPPING, body.toBytes(), _ -> true, _ -> {});
   }
 }

@@ -7,6 +7,7 @@ import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Peer;
 import dev.tern.core.store.LogVector;
+import dev.tern.core.store.StoredNotice;
 import dev.tern.store.raft.group.ReplicaResult;
 import dev.tern.store.raft.machine.CutEntries;
 import dev.tern.store.raft.machine.RegionRules;
@@ -122,6 +123,10 @@ public final class ReplicaService {
       case SHIPPING_PROGRESS ->
           shipping.progress(
               request.group(), id, LogVector.read(new Input(request.body())), respond);
+      case HURRY_SHIPPING -> {
+        shipping.hurry(request.group(), StoredNotice.read(new Input(request.body())));
+        respond.accept(new ReplicaReply(id, Verdict.DONE, new byte[0]));
+      }
       case LIST_MEMBERS ->
           group.replica().barrier(replying(group, id, none -> members(group, id), respond));
     }

@@ -5,6 +5,7 @@ import dev.tern.core.directory.Standby;
 import dev.tern.core.port.Loop;
 import dev.tern.core.store.LogVector;
 import dev.tern.core.store.ShippingProgress;
+import dev.tern.core.store.StoredNotice;
 import dev.tern.store.raft.group.CommittedLog;
 import dev.tern.store.raft.group.Replica;
 import dev.tern.store.raft.group.ReplicaResult;
@@ -70,6 +71,12 @@ public final class ShippingService {
   void grew() {
     if (agent != null) {
       agent.grew();
+    }
+  }
+
+  void hurry(int group, StoredNotice notice) {
+    if (agent != null) {
+      agent.hurry(group, notice);
     }
   }
 

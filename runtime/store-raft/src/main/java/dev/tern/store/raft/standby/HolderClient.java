@@ -145,6 +145,14 @@ public final class HolderClient {
                 }));
   }
 
+  /** Sends them to the node that last took an entry for their group, if there is one. */
+  void tell(int holder, HolderMessage.Notices notices) {
+    if (routes.get(new Target(notices.guest(), holder, notices.group())) instanceof Route route
+        && !route.nodes.isEmpty()) {
+      network.peer(route.nodes.getFirst()).send(notices);
+    }
+  }
+
   /** Asks the node that last took an entry for a group. */
   void askObjection(
       GuestId guest, Topology.Region holder, int group, Consumer<Result<Input>> done) {

@@ -9,11 +9,13 @@ import dev.tern.core.standby.StandbyLink;
 import dev.tern.core.standby.StandbyReply;
 import dev.tern.core.standby.StandbyRequest;
 import dev.tern.core.standby.WayToHolder;
+import dev.tern.core.store.StoredNotice;
 import dev.tern.store.raft.adapter.GroupClient;
 import dev.tern.store.raft.machine.FillState;
 import dev.tern.store.raft.machine.FillStep;
 import dev.tern.store.raft.machine.StandbyEntries;
 import dev.tern.store.raft.wire.GuestId;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -30,6 +32,12 @@ public record HolderLink(HolderClient client, Supplier<Topology> topology, int r
   public void request(
       int holder, int group, StandbyRequest request, Consumer<Result<StandbyReply>> done) {
     send(holder, group, out -> StandbyEntries.write(request, out), StandbyReply::read, done);
+  }
+
+  @Override
+  public void passOn(int holder, int group, List<StoredNotice> notices) {
+    client.tell(
+        holder, new HolderMessage.Notices(GuestId.at(holder, region, plan), group, notices));
   }
 
   /** Why the leader of a group of the standby could not run the region's actors, or nothing. */

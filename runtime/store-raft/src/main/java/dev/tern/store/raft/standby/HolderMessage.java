@@ -6,6 +6,7 @@ import dev.tern.api.spi.Output;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Message;
 import dev.tern.core.port.Protocol;
+import dev.tern.core.store.StoredNotice;
 import dev.tern.store.raft.wire.GuestId;
 import dev.tern.store.raft.wire.ReplicaReply;
 import java.util.List;
@@ -26,6 +27,8 @@ sealed interface HolderMessage extends Message {
       case KeepLog.TAG -> new KeepLog(in.readVarInt(), in.readVarLong());
       case AskObjection.TAG -> new AskObjection(in.readVarLong());
       case PassOn.TAG -> new PassOn(in.readVarInt(), Arrived.read(in));
+      case Notices.TAG ->
+          new Notices(GuestId.read(in), in.readVarInt(), in.readList(StoredNotice::read));
       default -> throw new Malformed("no standby message is numbered " + tag);
     };
   }
@@ -68,6 +71,16 @@ sealed interface HolderMessage extends Message {
     @Override
     public void write(Output out) {
       request.asSent().writeBody(out.writeByte(TAG).writeVarLong(holder));
+    }
+  }
+
+  /** See {@link dev.tern.core.standby.StandbyLink#passOn}. It gets no answer. */
+  record Notices(GuestId guest, int group, List<StoredNotice> notices) implements HolderMessage {
+    static final int TAG = 5;
+
+    @Override
+    public void write(Output out) {
+      guest.write(out.writeByte(TAG)).writeVarLong(group).writeList(notices, StoredNotice::write);
     }
   }
 

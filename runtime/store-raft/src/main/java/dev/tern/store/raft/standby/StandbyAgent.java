@@ -9,8 +9,14 @@ import dev.tern.core.port.Network;
 import dev.tern.core.port.Peer;
 import dev.tern.core.port.Protocol;
 import dev.tern.core.standby.Shipper;
+import dev.tern.core.standby.StandbyHeader;
+import dev.tern.core.standby.StandbyReply;
+import dev.tern.core.standby.StandbyRequest;
+import dev.tern.core.standby.StoredNotices;
 import dev.tern.core.store.LogVector;
 import dev.tern.core.store.ShippingProgress;
+import dev.tern.core.store.StoredNotice;
+import dev.tern.store.raft.machine.StandbyEntries;
 import dev.tern.store.raft.wire.ReplicaReply;
 import java.util.HashMap;
 import java.util.List;
@@ -137,6 +143,16 @@ public final class StandbyAgent implements AutoCloseable {
         });
   }
 
+  /** As {@link Shipper#hurry}, if the group is being shipped from here. */
+  public void hurry(int group, StoredNotice notice) {
+    loop.execute(
+        () -> {
+          if (shipments.get(group) instanceof Shipment it) {
+            it.shipper().hurry(notice);
+          }
+        });
+  }
+
   /** Of each group that this node leads, as of a second ago. */
   public Map<Integer, ShippingProgress> progress() {
     return progress;
@@ -189,6 +205,23 @@ public final class StandbyAgent implements AutoCloseable {
     progress = latest;
   }
 
+  /** Only an entry of its own log shows how far a standby is for good. */
+  private void give(HolderMessage.Notices asked) {
+    Output entry = new Output();
+    StandbyEntries.write(new StandbyRequest.Ask(), entry);
+    desk.log(
+        asked.guest(),
+        asked.group(),
+        0,
+        entry.toBytes(),
+        (reply, _) -> {
+          if (reply.verdict() == ReplicaReply.Verdict.DONE) {
+            StandbyHeader header = StandbyReply.read(new Input(reply.body())).header();
+            loop.execute(() -> StoredNotices.give(asked.notices(), asked.group(), header, network));
+          }
+        });
+  }
+
   private void receive(Peer from, Input message) {
     switch (HolderMessage.read(message)) {
       case HolderMessage.Arrived it ->
@@ -212,6 +245,7 @@ public final class StandbyAgent implements AutoCloseable {
               reply -> from.send(new HolderMessage.Logged(reply, List.of())));
         }
       }
+      case HolderMessage.Notices it -> give(it);
       case HolderMessage.Logged it -> holders.receive(it);
       case HolderMessage.KeepLog it -> keepFrom.put(it.group(), it.fromIndex());
       case HolderMessage.ToLog _ -> {} // It is read as Arrived.

@@ -97,7 +97,8 @@ public sealed interface StoreMessage extends Message {
     LIST_MEMBERS,
     SHIPPING_PROGRESS,
     /** For a commit that is {@linkplain dev.tern.core.store.Commit#unhurried unhurried}. */
-    PROPOSE_UNHURRIED;
+    PROPOSE_UNHURRIED,
+    HURRY_SHIPPING;
 
     private static final Action[] ALL = values();
   }
