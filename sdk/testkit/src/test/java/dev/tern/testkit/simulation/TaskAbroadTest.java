@@ -7,6 +7,7 @@ import dev.tern.api.spi.Request;
 import dev.tern.core.caller.CallerSettings;
 import dev.tern.core.directory.Standby;
 import dev.tern.core.schema.Catalog;
+import dev.tern.core.standby.EarlyMessage;
 import dev.tern.testkit.cluster.RegionShape;
 import dev.tern.testkit.cluster.SimCluster;
 import dev.tern.testkit.cluster.SimRegion;
@@ -35,6 +36,8 @@ final class TaskAbroadTest {
           .withIdempotencyKey("once");
 
   private World world;
+  private SimCluster cluster;
+  private SimRegion home;
   private SimRegion abroad;
 
   @Test
@@ -46,6 +49,28 @@ final class TaskAbroadTest {
   @ExpectedToFail("P-17")
   void andWithThem() {
     assertServed(true);
+  }
+
+  /** Its second coming is when the step used to leave. */
+  @Test
+  void aStepInTheStandbysRegionIsAnsweredBeforeItsSendersGateOpens() {
+    int seed = 0;
+    do {
+      settleTheActors(++seed, true);
+    } while (home.entry().orElseThrow().standby().region() != abroad.entry().orElseThrow().id());
+    List<String> sent = new ArrayList<>();
+    cluster
+        .internet()
+        .onSend(
+            (from, message) -> {
+              if (message instanceof EarlyMessage.Sent it) {
+                sent.add(from.region() + (it.groups().isEmpty() ? " again" : " early"));
+              }
+            });
+
+    call(abroad, TASK);
+
+    assertThat(sent).startsWith("home early", "abroad early", "home again");
   }
 
   @Test
@@ -72,11 +97,11 @@ final class TaskAbroadTest {
   private void settleTheActors(long seed, boolean standbys) {
     world = new World(seed);
     Catalog build = new Catalog(List.of(TreasuryType.INSTANCE, MultiProbeType.INSTANCE));
-    SimCluster cluster = new SimCluster(world, build, Wiring.DIRECT);
+    cluster = new SimCluster(world, build, Wiring.DIRECT);
     cluster.allowStandbys(standbys);
-    SimRegion home = start(cluster, "home");
-    abroad = start(cluster, "abroad");
-    start(cluster, "third");
+    home = start("home");
+    abroad = start("abroad");
+    start("third");
     assertThat(cluster.awaitReady(20_000)).isTrue();
     world.runForMs(15_000);
     assertThat(List.of(home, abroad))
@@ -90,7 +115,7 @@ final class TaskAbroadTest {
     call(abroad, TreasuryRef.Requests.balance("crown"));
   }
 
-  private static SimRegion start(SimCluster cluster, String name) {
+  private SimRegion start(String name) {
     SimRegion region = cluster.start(new RegionShape(name, 1, 1, 1, 1 << 24));
     region.connect(HTTP);
     return region;
