@@ -5,7 +5,10 @@ import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Consumer;
 
-/** Tells an operator what a command waits for: each reason once, and not one for every shard. */
+/**
+ * Tells an operator what a command waits for: each reason once, whichever host gives it, and not
+ * one for every shard.
+ */
 final class WaitNotices {
   private static final int GAP_MS = 5000;
 
@@ -20,7 +23,7 @@ final class WaitNotices {
   }
 
   void tell(String wait, String reason) {
-    if (loop.millis() >= quietUntilMs && told.add(reason)) {
+    if (loop.millis() >= quietUntilMs && told.add(reason.replaceFirst("^\\S+: ", ""))) {
       quietUntilMs = loop.millis() + GAP_MS;
       say.accept(wait + ": " + reason);
     }

@@ -69,6 +69,22 @@ final class ForgottenTaskTest {
     assertCalleesUpdatedOnce(drill);
   }
 
+  /** G162. */
+  @Test
+  void norDoesOneWhoseActorOnlyALostDirectoryKnew() {
+    BackupFolder backup = drill.backUp(folder, "west");
+    Request task = relay("ana", 10).withIdempotencyKey("once");
+    assertConfirmed(drill.call("west", task));
+    loseTheWest();
+    drill.restore("south", backup);
+    drill.world.runForMs(3000);
+    drill.cluster.directory().loseAll();
+    drill.world.runForMs(5000);
+
+    assertForgotten(drill.call("east", task));
+    assertCalleesUpdatedOnce(drill);
+  }
+
   @Test
   void norDoesOneWhoseActorStartsAfreshAtTheHeirOfALeavingHeir() {
     Request task = relay(drill.client("west").caller().mintKey(), 10).withIdempotencyKey("once");

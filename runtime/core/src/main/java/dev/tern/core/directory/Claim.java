@@ -10,8 +10,14 @@ import dev.tern.core.port.Result;
  * @param location the entry that stands
  * @param position to be stored with an actor that is created on this answer. It is {@link
  *     ClaimPosition#NONE} while the directory is being checked: the location is then only a hint.
+ * @param forgetful whether the directory has ever been shown to have lost names. The regions cannot
+ *     give back those of actors that died with a lost region, so a free name may be one of them.
  */
-public record Claim(Location location, ClaimPosition position) {
+public record Claim(Location location, ClaimPosition position, boolean forgetful) {
+  public Claim(Location location, ClaimPosition position) {
+    this(location, position, false);
+  }
+
   public boolean binding() {
     return !position.equals(ClaimPosition.NONE);
   }
@@ -24,11 +30,12 @@ public record Claim(Location location, ClaimPosition position) {
   }
 
   public static Claim read(Input in) {
-    return new Claim(Location.read(in), ClaimPosition.read(in));
+    return new Claim(Location.read(in), ClaimPosition.read(in), in.readBoolean());
   }
 
   public void write(Output out) {
     location.write(out);
     position.write(out);
+    out.writeBoolean(forgetful);
   }
 }

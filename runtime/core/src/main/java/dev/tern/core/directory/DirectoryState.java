@@ -23,6 +23,11 @@ public record DirectoryState(Rows rows) {
     DirectoryCheck check();
 
     void put(DirectoryCheck check);
+
+    /** See {@link Claim#forgetful}. */
+    boolean isForgetful();
+
+    void markForgetful();
   }
 
   /**
@@ -41,8 +46,11 @@ public record DirectoryState(Rows rows) {
    *     no new one, and does not even know whom to ask.
    */
   public void coldStart(long id, boolean afterLoss) {
-    DirectoryCheck next = rows.check().afterColdStart(id, rows.topology());
-    rows.put(afterLoss && rows.topology().regions().isEmpty() ? next.awaitingAnyRegion() : next);
+    rows.put(rows.check().afterColdStart(id, rows.topology()));
+    if (afterLoss && rows.topology().regions().isEmpty()) {
+      rows.put(rows.check().awaitingAnyRegion());
+      rows.markForgetful();
+    }
   }
 
   /** Comes before each change but a cold start. Within a round, terms must not fall. */
@@ -55,7 +63,8 @@ public record DirectoryState(Rows rows) {
       return new Claim(rows.location(actor), ClaimPosition.NONE);
     }
     rows.put(rows.check().afterClaim());
-    return new Claim(raise(actor, new Location(region, 1)), rows.check().position());
+    return new Claim(
+        raise(actor, new Location(region, 1)), rows.check().position(), rows.isForgetful());
   }
 
   /** As {@link #claim}, but it puts nothing. */
@@ -126,6 +135,12 @@ public record DirectoryState(Rows rows) {
    * A rival claim is one that a deposed leader logged and never answered, for this actor exists.
    */
   private void putBack(CheckAnswer.Name name) {
+    // A round with none before it may be that of a whole backup, which begins with no names.
+    if (!rows.isForgetful()
+        && !rows.check().earlier().isEmpty()
+        && rows.location(name.actor()).region() == 0) {
+      rows.markForgetful();
+    }
     if (raise(name.actor(), name.location()).rivals(name.location())) {
       rows.put(name.actor(), name.location());
     }

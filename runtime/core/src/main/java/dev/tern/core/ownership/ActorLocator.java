@@ -100,7 +100,7 @@ final class ActorLocator {
   }
 
   private void peeked(CallAttempt query, Result<Claim> result) {
-    if (!(result instanceof Result.Ok<Claim>(Claim(Location noted, _)))) {
+    if (!(result instanceof Result.Ok<Claim>(Claim(Location noted, _, _)))) {
       waiting.add(() -> home.call(query));
     } else if (noted.region() == 0 && home.region() == 0) {
       home.queryAbsent(query);
@@ -197,9 +197,21 @@ final class ActorLocator {
             home.<Result<Location>>pinned(
                 result -> {
                   if (result instanceof Result.Ok<Location>(Location noted)) {
-                    createIfOrphanOf(noted.region());
+                    followTrailFrom(noted);
                   }
                 }));
+  }
+
+  private void followTrailFrom(Location noted) {
+    if (home.location().generation() > 1 && (noted.region() == 0 || noted.equals(ownClaim()))) {
+      claim(); // The directory may have forgotten the name.
+    } else {
+      createIfOrphanOf(noted.region());
+    }
+  }
+
+  private Location ownClaim() {
+    return new Location(shard.host().cluster().region(), 1);
   }
 
   private void createIfOrphanOf(int region) {
@@ -325,9 +337,13 @@ final class ActorLocator {
   private void claimed(Result<Claim> result) {
     if (result instanceof Result.Ok<Claim>(Claim claim)) {
       home.correct(claim.location());
-      if (claim.binding() && claim.location().equals(home.location()) && dueHere() && mayCreate()) {
+      Topology topology = shard.host().cluster().topology();
+      boolean mayBeOrphan = claim.forgetful() && topology.recovered() > 0;
+      // A hint of a later generation is then of the actor that died.
+      boolean due = dueHere() || (mayBeOrphan && !home.recorded() && !topology.recovering());
+      if (claim.binding() && claim.location().equals(ownClaim()) && due && mayCreate()) {
         claims.store(claim.position());
-        home.create(orphaned());
+        home.create(mayBeOrphan || orphaned());
       }
     }
     asking = false;

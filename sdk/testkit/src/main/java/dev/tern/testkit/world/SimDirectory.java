@@ -39,6 +39,7 @@ public final class SimDirectory {
   private final Map<SimStore, Long> syncedNanos = new LinkedHashMap<>();
 
   private long extraLagNanos;
+  private boolean forgetful;
 
   public SimDirectory(World world, SimLinks links) {
     this.world = world;
@@ -168,6 +169,16 @@ public final class SimDirectory {
       locations
           .computeIfAbsent(actor, _ -> new ArrayList<>())
           .add(new Since<>(world.nanos(), location));
+    }
+
+    @Override
+    public boolean isForgetful() {
+      return forgetful;
+    }
+
+    @Override
+    public void markForgetful() {
+      forgetful = true;
     }
 
     @Override

@@ -28,6 +28,7 @@ final class DirectoryRows implements DirectoryState.Rows {
 
   private static final byte[] TOPOLOGY_KEY = {'t'};
   private static final byte[] SPREAD_KEY = {'s'};
+  private static final byte[] FORGETFUL_KEY = {'f'};
   private static final byte[] CHECK_KEY = {'k'};
 
   /** Only for logs of disk format 5: the cluster has had several regions since before any loss. */
@@ -46,6 +47,7 @@ final class DirectoryRows implements DirectoryState.Rows {
 
   private boolean checkChanged;
   private boolean countsTerms;
+  private @Nullable Boolean forgetful;
   private int regions = -1;
   private int claims;
 
@@ -104,6 +106,20 @@ final class DirectoryRows implements DirectoryState.Rows {
   public void put(DirectoryCheck next) {
     checkChanged |= !next.equals(check());
     check = next;
+  }
+
+  @Override
+  public boolean isForgetful() {
+    if (forgetful == null) {
+      forgetful = read(it -> systemRow(it, FORGETFUL_KEY, Input::readBoolean, false));
+    }
+    return forgetful;
+  }
+
+  @Override
+  public void markForgetful() {
+    forgetful = true;
+    write(Store.SYSTEM_SHARD, FORGETFUL_KEY, out -> out.writeBoolean(true));
   }
 
   /** How many regions the topology has. */
