@@ -340,8 +340,13 @@ final class ActorLocator {
       Topology topology = shard.host().cluster().topology();
       boolean mayBeOrphan = claim.forgetful() && topology.recovered() > 0;
       // A hint of a later generation is then of the actor that died.
-      boolean due = dueHere() || (mayBeOrphan && !home.recorded() && !topology.recovering());
-      if (claim.binding() && claim.location().equals(ownClaim()) && due && mayCreate()) {
+      boolean outlivesHint =
+          mayBeOrphan
+              && claim.location().equals(ownClaim())
+              && !home.recorded()
+              && !topology.recovering();
+      boolean due = outlivesHint || (claim.location().equals(home.location()) && dueHere());
+      if (claim.binding() && due && mayCreate()) {
         claims.store(claim.position());
         home.create(mayBeOrphan || orphaned());
       }

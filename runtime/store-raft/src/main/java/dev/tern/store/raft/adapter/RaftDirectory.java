@@ -30,9 +30,6 @@ public final class RaftDirectory implements Directory {
   private static final String NO_MEMBER =
       "the directory that answered has all its replicas in another region, so this one has only just joined, or that runs on old disks; try again";
 
-  private static final String ABSENT =
-      "the directory needs most of its members, and these are down, cut off or still starting: %s. Start them, or mend the links. If they are dead, run the 'tern gone' command that 'tern status' prints";
-
   /** What stands in the directory, and how many regions that knew of. */
   private record Standing<T>(Result<T> value, int regions) {}
 
@@ -126,7 +123,9 @@ public final class RaftDirectory implements Directory {
       List<String> absent = group.absentMembers().stream().map(Address::node).sorted().toList();
       done.accept(
           result instanceof Result.Failed<T> it && !it.forGood() && !absent.isEmpty()
-              ? new Result.Failed<>(ABSENT.formatted(String.join(", ", absent)))
+              ? new Result.Failed<>(
+                  "the directory needs most of its members, and these are down, cut off or still starting: %s. Start them, or mend the links. If they are dead, run the 'tern gone' command that 'tern status' prints"
+                      .formatted(String.join(", ", absent)))
               : result);
     };
   }

@@ -4,12 +4,12 @@ import dev.tern.core.port.Address;
 import dev.tern.store.raft.group.ReplicaIncarnations.Occupant;
 import dev.tern.store.raft.group.RunWitnesses.Testimony;
 import dev.tern.store.raft.group.guard.GroupMembers;
+import dev.tern.store.raft.group.guard.HalfQuorum;
 import dev.tern.store.raft.group.guard.LastRun;
 import dev.tern.store.raft.group.guard.LogPosition;
 import dev.tern.store.raft.group.guard.RejoinDecision;
 import dev.tern.store.raft.group.guard.RejoinGuard;
 import dev.tern.store.raft.group.guard.ReplicaStatus;
-import dev.tern.store.raft.group.guard.Stall;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -63,7 +63,7 @@ final class RejoinProtocol {
   private long neededAtMs;
   private boolean foundLeaderless;
   private RejoinDecision.@Nullable Admit admitted;
-  private @Nullable Stall stall;
+  private @Nullable HalfQuorum half;
   private List<Address> awaited = List.of();
   private boolean newcomer;
   private boolean mayElect;
@@ -180,7 +180,7 @@ final class RejoinProtocol {
 
   void askAfresh() {
     heardBefore.clear();
-    stall = null;
+    half = null;
     foundLeaderless = false;
     poll.close();
     poll.ask(contacts);
@@ -233,11 +233,11 @@ final class RejoinProtocol {
       consider(resumed, witnesses.record());
       return;
     }
-    if (guard.stall(own.get(), poll.answers()) instanceof Stall seen
-        && (stall == null || !stall.roster().equals(seen.roster()))) {
-      stall = seen;
+    if (guard.half(own.get(), poll.answers()) instanceof HalfQuorum seen
+        && (half == null || !half.roster().equals(seen.roster()))) {
+      half = seen;
     }
-    switch (guard.weigh(own.get(), poll.answers(), poll.openedMs() >= votesExpireMs, stall)) {
+    switch (guard.weigh(own.get(), poll.answers(), poll.openedMs() >= votesExpireMs, half)) {
       case RejoinDecision.Wait wait -> {
         waitingFor = wait.reason();
         awaited = wait.silent();
@@ -460,12 +460,12 @@ final class RejoinProtocol {
 
   /**
    * Whether to back anyone who would stand, though the replica may not vote yet. That election
-   * fails, and leaves the others in the term that a {@link Stall} waits for.
+   * fails, and leaves the others in the term that a {@link HalfQuorum} waits for.
    */
   boolean needsNewTerm() {
-    return stall != null
-        && guard.stall(own.get(), poll.answers()) instanceof Stall now
-        && !stall.isFencedIn(now.roster(), poll.answers());
+    return half != null
+        && guard.half(own.get(), poll.answers()) instanceof HalfQuorum now
+        && !half.isFencedIn(now.roster(), poll.answers());
   }
 
   /** Whether the group has a leader and counted on this node for nothing when it was admitted. */

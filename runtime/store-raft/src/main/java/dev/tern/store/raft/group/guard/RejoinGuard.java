@@ -69,13 +69,13 @@ public record RejoinGuard(Address self, GroupMembers founders) {
    * @param others answers to questions that this run of the replica asked
    * @param oldVotesExpired whether those questions left so long after the restart that no vote from
    *     before it can still help to win an election
-   * @param stall the first that these questions showed, if any
+   * @param half the first that these questions showed, if any
    */
   public RejoinDecision weigh(
       ReplicaStatus own,
       Map<Address, ReplicaStatus> others,
       boolean oldVotesExpired,
-      @Nullable Stall stall) {
+      @Nullable HalfQuorum half) {
     Map<Address, ReplicaStatus> answers = new HashMap<>(others);
     answers.put(self, own);
     // A disk that is shown to be old may have forgotten as much as an empty one.
@@ -158,7 +158,7 @@ public record RejoinGuard(Address self, GroupMembers founders) {
     if (led && cannotHaveVoted && roster.meetsEveryMajority(remembers)) {
       return admit;
     }
-    if (stall != null && !stillGrowing && stall.isFencedIn(roster, answers)) {
+    if (half != null && !stillGrowing && half.isFencedIn(roster, answers)) {
       return cannotHaveVoted
           ? admit
           : new RejoinDecision.Wait(
@@ -197,11 +197,11 @@ public record RejoinGuard(Address self, GroupMembers founders) {
     return new RejoinDecision.Admit(term, mark, roster, !isLed(answers, term));
   }
 
-  /** The stall that the answers show, or null if they show none. */
-  public @Nullable Stall stall(ReplicaStatus own, Map<Address, ReplicaStatus> others) {
+  /** Null unless just half of the members remember, by these answers. */
+  public @Nullable HalfQuorum half(ReplicaStatus own, Map<Address, ReplicaStatus> others) {
     Map<Address, ReplicaStatus> answers = new HashMap<>(others);
     answers.put(self, own);
-    return Stall.of(newestRoster(answers), answers);
+    return HalfQuorum.of(newestRoster(answers), answers);
   }
 
   /**

@@ -74,20 +74,17 @@ class RejoinGuardTest {
     GroupMembers six = GroupMembers.of(List.of(A, B, C, D, E, far));
     ReplicaStatus before = says(VOTING, 4, 80, six);
     ReplicaStatus after = says(VOTING, 5, 80, six);
-    Stall stall = guard.stall(EMPTY, Map.of(B, before, C, before, D, before));
+    HalfQuorum half = guard.half(EMPTY, Map.of(B, before, C, before, D, before));
     Map<Address, ReplicaStatus> fenced = Map.of(B, after, C, after, D, after);
 
-    assertThat(guard.weigh(EMPTY, fenced, true, stall))
+    assertThat(guard.weigh(EMPTY, fenced, true, half))
         .isEqualTo(new RejoinDecision.Admit(5, new LogPosition(5, 80), six, true));
     assertThat(
             List.of(
-                guard.weigh(EMPTY, fenced, false, stall),
-                guard.weigh(EMPTY, Map.of(B, after, C, after, D, before), true, stall),
+                guard.weigh(EMPTY, fenced, false, half),
+                guard.weigh(EMPTY, Map.of(B, after, C, after, D, before), true, half),
                 guard.weigh(
-                    EMPTY,
-                    Map.of(B, after, C, after, D, says(RETURNING, 5, 80, six)),
-                    true,
-                    stall)))
+                    EMPTY, Map.of(B, after, C, after, D, says(RETURNING, 5, 80, six)), true, half)))
         .hasOnlyElementsOfType(RejoinDecision.Wait.class);
   }
 

@@ -13,15 +13,15 @@ import org.jspecify.annotations.Nullable;
  * @param term no lower than that of any leader whom the restarted replica followed, since one of
  *     that half helped to elect it
  */
-public record Stall(GroupMembers roster, long term) {
-  static @Nullable Stall of(GroupMembers roster, Map<Address, ReplicaStatus> answers) {
+public record HalfQuorum(GroupMembers roster, long term) {
+  static @Nullable HalfQuorum of(GroupMembers roster, Map<Address, ReplicaStatus> answers) {
     Predicate<Address> remembers = remembersAfter(-1, answers);
     if (!roster.spansRegions()
         || !roster.meetsEveryMajority(remembers)
         || roster.hasMajority(remembers)) {
       return null;
     }
-    return new Stall(
+    return new HalfQuorum(
         roster, answers.values().stream().mapToLong(ReplicaStatus::term).max().orElseThrow());
   }
 
