@@ -69,7 +69,7 @@ final class CallRun {
 
   private Answer update(
       int index, RecordedUpdate update, ReplayingRunner passes, @Nullable Answer withheld) {
-    Answer earlier = update.id().named() ? null : clientTable.recall(update.id(), update.method());
+    Answer earlier = clientTable.recall(update.id(), update.method());
     if (earlier == null && shard.forgotten().mayInclude(update.bornMs())) {
       shard.host().stats().add(HostStats.Event.CALL_TOO_OLD);
       return CallDates.TOO_OLD;
@@ -111,10 +111,10 @@ final class CallRun {
         continue;
       }
       any = true;
-      if (call.id().named()) {
-        resident.remember(call, answers[index]);
-      } else {
+      if (!call.id().named()) {
         clientTable.add(call, answers[index], nowS);
+      } else if (!call.id().awaited() || !clientTable.ofTasks().add(call, answers[index])) {
+        resident.remember(call, answers[index]);
       }
     }
     clientTable.save();

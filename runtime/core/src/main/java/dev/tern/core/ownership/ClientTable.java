@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a resident remembers of the clients that number their calls. The first of them are in its
  * header, which every update writes. Any more go to an {@link ClientTableOverflow}, so that an
- * update costs no more however many clients, or tasks, have called.
+ * update costs no more however many clients have called. Its {@link TaskOutcomes} lie beside them.
  */
 final class ClientTable {
   /** Going through this many in a header costs about a tenth of one read of the store. */
@@ -39,6 +39,7 @@ final class ClientTable {
 
   private static final int ANNEX_HAS_DATES = 2;
   private static final int HAS_NAMED_DATE = 4;
+  private static final int HAS_TASK_OUTCOMES = 8;
 
   private final OwnershipRecord home;
   private final Shard shard;
@@ -49,6 +50,7 @@ final class ClientTable {
 
   private @Nullable ClientOutcomes inHeader;
   private @Nullable ClientTableOverflow annex;
+  private @Nullable TaskOutcomes ofTasks;
 
   /** The latest date among the actor's named outcomes, which lie under keys of their own. */
   private long namedBornMs;
@@ -66,6 +68,9 @@ final class ClientTable {
       annex().readHeader(in, shiftS, (flags & ANNEX_HAS_DATES) != 0);
     }
     namedBornMs = (flags & HAS_NAMED_DATE) == 0 ? 0 : CallDates.read(in);
+    if ((flags & HAS_TASK_OUTCOMES) != 0) {
+      ofTasks().readHeader(in);
+    }
     unread = in;
     if (shiftS != 0) {
       inHeader().shiftClock(shiftS);
@@ -78,13 +83,17 @@ final class ClientTable {
       annex = null;
     }
     boolean hasNamed = hasNamed();
+    ofTasks = ofTasks == null || ofTasks.isEmpty() ? null : ofTasks;
     out.writeByte(
-        (annex == null ? 0 : HAS_ANNEX | ANNEX_HAS_DATES) | (hasNamed ? HAS_NAMED_DATE : 0));
+        (annex == null ? 0 : HAS_ANNEX | ANNEX_HAS_DATES) | (hasNamed ? HAS_NAMED_DATE : 0) | (ofTasks == null ? 0 : HAS_TASK_OUTCOMES));
     if (annex != null) {
       annex.writeHeader(out);
     }
     if (hasNamed) {
       CallDates.write(namedBornMs, out);
+    }
+    if (ofTasks != null) {
+      ofTasks.writeHeader(out);
     }
     inHeader().forgetExpired(nowS, shard.forgotten()::tryForget);
     inHeader().shedResults(Limits.RESULT_BYTES);
@@ -94,6 +103,18 @@ final class ClientTable {
   /** Whether each call was applied is still known afterwards. */
   void dropResults() {
     inHeader().dropResults();
+    ofTasks().dropResults();
+  }
+
+  TaskOutcomes ofTasks() {
+    if (ofTasks == null) {
+      ofTasks = new TaskOutcomes(shard, id);
+    }
+    return ofTasks;
+  }
+
+  boolean hasTaskOutcomes() {
+    return ofTasks != null;
   }
 
   /** Whether the store may hold some of this under keys that a handover must take along. */
@@ -123,8 +144,11 @@ final class ClientTable {
     annex().fetch(client, then);
   }
 
-  /** What a call that has been seen before is told, or null if it should run. */
+  /** What a call that has been seen before is told, or null. A named one may also have a row. */
   @Nullable Answer recall(CallId call, int method) {
+    if (call.named()) {
+      return ofTasks == null ? null : ofTasks.recall(call, method);
+    }
     ClientOutcomes outcomes = Objects.requireNonNullElse(annexed(call.client()), inHeader());
     Answer earlier = outcomes.recall(call);
     return earlier != null && outcomes.usedForOtherMethod(call, method)

@@ -125,7 +125,15 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
     clientTable.readHeader(in, shiftS);
   }
 
+  /** Goes after {@link #readHeader}, if another shard wrote that. */
+  void arrived(long shiftS) {
+    clientTable.ofTasks().arrived(shiftS);
+  }
+
   void writeHeader(Output out) {
+    if (clientTable.hasTaskOutcomes()) {
+      clientTable.ofTasks().update(this::remember);
+    }
     // A region that is handed the actor may not have heard of the cluster's floor.
     boolean hasFloors = floors().exceed(home.houses(this) ? clusterFloor() : 0);
     out.writeVarLong(version).writeVarLong(memoriesUntilS);
@@ -302,6 +310,7 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
       runQueued();
     }
     refuseQueued();
+    clientTable.ofTasks().unlist();
     // An accepted loss may have taken its first letters, whose numbers it must skip all the same.
     if (affairs != null || shard.acceptedLosses() > 0) {
       openAffairs().retire();
@@ -440,10 +449,23 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
 
   @Override
   public void remember(CallMessage.Call call, Answer outcome) {
-    long nowS = shard.clockS();
-    shard.outcomes().keep(outcomeKey(call.id()), StoredOutcome.of(call, outcome, nowS));
-    hasMemoriesUntil(nowS + Term.of(call.id()).lengthS());
-    clientTable.addNamed(call.bornMs());
+    remember(call.id(), StoredOutcome.of(call, outcome, shard.clockS()));
+  }
+
+  private void remember(CallId call, StoredOutcome memory) {
+    shard.outcomes().keep(outcomeKey(call), memory);
+    hasMemoriesUntil(shard.clockS() + memory.termS());
+    clientTable.addNamed(memory.bornMs());
+  }
+
+  /** Starts the usual term of what was kept for a task, which will not ask for it again. */
+  void release(CallId call) {
+    if (sequencer == null && !shard.batchFull() && clientTable.ofTasks().release(call)) {
+      shard.host().stats().add(HostStats.Event.OUTCOME_RELEASED);
+      home.write(savedState(), StoredState.NO_BYTES);
+    } else {
+      shard.outcomes().release(outcomeKey(call));
+    }
   }
 
   ActorEffects openAffairs() {

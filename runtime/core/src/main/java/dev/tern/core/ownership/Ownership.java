@@ -1,5 +1,6 @@
 package dev.tern.core.ownership;
 
+import dev.tern.core.shard.HostStats;
 import dev.tern.api.Tern;
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Answer;
@@ -135,11 +136,7 @@ public final class Ownership {
           visitInTurn(from, it, home -> transfers.receive(home, from, it));
       case ShardMessage.Glance it ->
           visitInTurn(from, it, home -> transfers.receive(home, from, it));
-      case Release it when it.atCopy() ->
-          shard
-              .outcomes()
-              .release(StoreKeys.memory(it.actor(), shard.host().cluster().region(), it.id()));
-      case Release it -> visit(it.actor(), home -> release(home, it));
+      case Release it -> release(it);
       case Bequest it -> inherit(from, it);
       case Bequeathed it -> {
         LongConsumer then = bequests.remove(it.ticket());
@@ -305,11 +302,13 @@ public final class Ownership {
     shard.host().chores().add(delivery);
   }
 
-  private void release(OwnershipRecord home, Release it) {
-    if (home.occupied()) {
-      shard.outcomes().release(StoreKeys.outcome(it.actor(), home.location().era(), it.id()));
-    } else if (home.region() != 0 && it.hopsLeft() > 0) {
-      shard.send(home.region(), new Release(it.actor(), it.id(), false, it.hopsLeft() - 1));
+  private void release(Release it) {
+    if (it.atCopy()) {
+      shard.outcomes().release(StoreKeys.memory(it.actor(), shard.host().cluster().region(), it.id()));
+    } else if (shard.outcomes().awaited().remove(it.actor(), it.id())) {
+      shard.host().stats().add(HostStats.Event.OUTCOME_RELEASED);
+    } else {
+      visit(it.actor(), home -> home.receive(it));
     }
   }
 

@@ -106,6 +106,7 @@ public final class OwnershipRecord extends Activation {
     settle(new Location(ownRegion(), generation));
     long shiftS = shard.clockS() - arrival.clockS();
     resident().readHeader(header, shiftS);
+    resident().arrived(shiftS);
     shard.outcomes().inherit(arrival.memories());
     if (affairs() instanceof ActorEffects affairs) {
       affairs.arrived(shiftS, arrival.memories());
@@ -265,6 +266,15 @@ public final class OwnershipRecord extends Activation {
   void ring(long alarmMs) {
     if (!(affairs() instanceof ActorEffects affairs && affairs.ring(alarmMs))) {
       post().alarms().clear(id, alarmMs);
+    }
+  }
+
+  /** Passes a release to the actor, wherever that is. */
+  void receive(ShardMessage.Release it) {
+    if (occupied()) {
+      resident().release(it.id());
+    } else if (region() != 0 && it.hopsLeft() > 0) {
+      shard.send(region(), new ShardMessage.Release(id, it.id(), false, it.hopsLeft() - 1));
     }
   }
 

@@ -40,6 +40,8 @@ public final class OutcomeStore {
   private final Map<Name, Lookup> lookups = new HashMap<>();
   private final UnreleasedOutcomes unreleased = new UnreleasedOutcomes();
 
+  private final AwaitedUpdates awaited;
+
   /** Null until the first sweep of the epoch has ended. */
   private @Nullable KeyFilter filter;
 
@@ -55,6 +57,11 @@ public final class OutcomeStore {
   OutcomeStore(Shard shard) {
     this.shard = shard;
     this.trades = new TradeRows(shard);
+    this.awaited = new AwaitedUpdates(shard);
+  }
+
+  public AwaitedUpdates awaited() {
+    return awaited;
   }
 
   void open(boolean anyStored) {

@@ -143,7 +143,8 @@ public final class ClientOutcomes {
     }
   }
 
-  private static Answer withoutPayload(Answer outcome) {
+  /** A confirmation without its result, or a rejection without its reason. */
+  public static Answer withoutPayload(Answer outcome) {
     return outcome instanceof Answer.Confirmed it
         ? new Answer.Confirmed(it.version(), null)
         : new Answer.Rejected(NO_REASON, ((Answer.Rejected) outcome).lost());
