@@ -30,10 +30,12 @@ final class CallsDigester {
   private static final int MOST_FIELDS = 512;
 
   private final Catalog catalog;
+  private final TaskLog log;
   private final TreeMap<Long, Long> fields = new TreeMap<>();
   private long calls;
 
-  CallsDigester(Catalog catalog, long start) {
+  CallsDigester(Catalog catalog, TaskLog log, long start) {
+ this.log = log;
     this.catalog = catalog;
     this.calls = start;
   }
@@ -99,6 +101,8 @@ final class CallsDigester {
     switch (shape) {
       case Shape.Struct struct -> hash = hashStruct(struct, size, in, path, place, depth + 1);
       case Shape.Boxed(Primitive it) -> hash = mix(1, number(it, in, false));
+      case Shape.ArrayOf(Primitive element) when log.hashesArraysQuickly() ->
+          hash = mix(hash, hashNumbers(element, size, in));
       case Shape.ArrayOf(Primitive element) -> {
         for (int i = 0; i < size; i++) {
           hash = mix(hash, number(element, in, true));
@@ -148,6 +152,25 @@ final class CallsDigester {
       }
     }
     return variant;
+  }
+
+  private static long hashNumbers(Primitive element, int count, Input in) {
+    long hash = count;
+    if (element.widthBytes() == 1) {
+      byte[] bytes = in.array();
+      for (int at = in.skip(count), end = at + count; at < end; at++) {
+        hash = stir(hash, bytes[at]);
+      }
+    } else {
+      for (int i = 0; i < count; i++) {
+        hash = stir(hash, number(element, in, true));
+      }
+    }
+    return hash;
+  }
+
+  private static long stir(long hash, long value) {
+    return ((hash ^ hash >>> 32) + value) * 0x9E3779B97F4A7C15L;
   }
 
   private static boolean hasFloats(Shape shape) {

@@ -95,7 +95,7 @@ final class TaskCalls {
     this.onCall = onCall;
     // A run whose updates would have other ids must not go on from this one's log.
     this.fingerprint = log.hasDoubtfulNumber() ? 2 : 0;
-    this.digester = new CallsDigester(catalog, fingerprint);
+    this.digester = new CallsDigester(catalog, log, fingerprint);
   }
 
   /** A hash of the bytes of the calls so far, in their order. It is odd once there is any. */
@@ -377,7 +377,7 @@ final class TaskCalls {
       TaskCall.Sender sender,
       Consumer<Answer> listener,
       Consumer<TaskCall> inTurn) {
-    int mark = content.addTo(new CallsDigester(catalog, 0)).mark();
+    int mark = content.addTo(new CallsDigester(catalog, log, 0)).mark();
     TaskCall asked =
         new TaskCall(numbers.numberFor(mark), content.kind(), limitMs, sender, listener);
     numbers.add(

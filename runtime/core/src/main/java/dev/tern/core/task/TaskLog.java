@@ -56,7 +56,9 @@ final class TaskLog {
     HOLDS,
     /** Disk format 5, the last in which a task with no key numbered its updates. */
     HOLDS_AND_DAYS,
-    ALL_AWAITED;
+    /** Disk format 7, the last whose digests mixed each element of an array twice. */
+    ALL_AWAITED,
+    QUICK_ARRAYS;
 
     private static final Vintage[] ALL = values();
   }
@@ -82,7 +84,7 @@ final class TaskLog {
   /** How many of the {@link #earlier} steps are from before the latest restore. */
   private int outlivedRestore;
 
-  private Vintage vintage = Vintage.ALL_AWAITED;
+  private Vintage vintage = Vintage.QUICK_ARRAYS;
 
   /** The first run's, if the task numbers its updates. */
   private long floor;
@@ -328,7 +330,12 @@ final class TaskLog {
 
   /** True only of a task with no key that began under disk format 5 or older. */
   boolean numbersUpdates() {
-    return !call.id().named() && vintage != Vintage.ALL_AWAITED;
+    return !call.id().named() && vintage.compareTo(Vintage.ALL_AWAITED) < 0;
+  }
+
+  /** False for a task that began under disk format 7 or older. */
+  boolean hashesArraysQuickly() {
+    return vintage == Vintage.QUICK_ARRAYS;
   }
 
   /** The floor of the task's numbered updates. */

@@ -30,12 +30,19 @@ final class KeyFamilyIndex {
     /** These have cost about as much as counting their family would. */
     private static final int ENOUGH_DELETES = 16;
 
+    /** A family that was too large seldom shrinks, and a task deletes three rows of such a one. */
+    private static final int ENOUGH_FOR_RECOUNT = 4096;
+
     private final Map<Integer, Integer> deletes = new ConcurrentHashMap<>();
 
     void add(byte[] rowKey) {
       if (familyOf(rowKey) != FAMILIES) {
         deletes.merge(familyOf(rowKey), 1, Integer::sum);
       }
+    }
+
+    private void tooLarge(int family) {
+      deletes.put(family, ENOUGH_DELETES - ENOUGH_FOR_RECOUNT);
     }
 
     private List<Integer> takeWanted() {
@@ -88,6 +95,8 @@ final class KeyFamilyIndex {
       if (found.size() < MOST_ROWS_A_FAMILY && rows.size() + found.size() <= MOST_ROWS) {
         families.set(family);
         found.forEach(rowKey -> rows.add(ByteBuffer.wrap(rowKey)));
+      } else {
+        demand.tooLarge(family);
       }
     }
   }
