@@ -24,6 +24,7 @@ import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.ShardClock;
 import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.shard.StoredOutcome;
+import dev.tern.core.shard.TaskPartner;
 import dev.tern.core.shard.TaskStorage;
 import dev.tern.core.shard.WakePacer;
 import dev.tern.core.state.LiveState;
@@ -145,7 +146,7 @@ public final class Ownership {
         }
       }
       case ShardMessage.Watching _,
-          ShardMessage.Marks _,
+          ShardMessage.AboutMarks _,
           ShardMessage.Offences _,
           ShardMessage.Forward _,
           ShardMessage.Relay _,
@@ -305,10 +306,27 @@ public final class Ownership {
   private void release(Release it) {
     if (it.atCopy()) {
       shard.outcomes().release(StoreKeys.memory(it.actor(), shard.host().cluster().region(), it.id()));
+      notePartner(it);
     } else if (shard.outcomes().awaited().remove(it.actor(), it.id())) {
       shard.host().stats().add(HostStats.Event.OUTCOME_RELEASED);
+      notePartner(it);
     } else {
-      visit(it.actor(), home -> home.receive(it));
+      visit(it.actor(), home -> release(home, it));
+    }
+  }
+
+  private void release(OwnershipRecord home, Release it) {
+    if (home.occupied()) {
+      home.release(it.id());
+      notePartner(it);
+    } else if (home.region() != 0 && it.hopsLeft() > 0) {
+      shard.send(home.region(), it.forwarded());
+    }
+  }
+
+  private void notePartner(Release it) {
+    if (it.updatedBy() instanceof ActorId partner) {
+      TaskPartner.keep(shard, it.actor(), partner);
     }
   }
 
