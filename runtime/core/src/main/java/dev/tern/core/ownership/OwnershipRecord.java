@@ -1,5 +1,6 @@
 package dev.tern.core.ownership;
 
+import dev.tern.core.CallId;
 import dev.tern.api.Instances;
 import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.ActorType;
@@ -269,14 +270,9 @@ public final class OwnershipRecord extends Activation {
     }
   }
 
-  /** Passes a release to the actor, wherever that is. */
-  void receive(ShardMessage.Release it) {
-    if (occupied()) {
-      resident().release(it.id());
-    } else if (region() != 0 && it.hopsLeft() > 0) {
-      shard.send(region(), new ShardMessage.Release(id, it.id(), false, it.hopsLeft() - 1));
-    }
-  }
+  void release(CallId call) {
+ resident().release(call);
+ }
 
   void taskStorage(Consumer<TaskStorage> then) {
     if (resident != null) {

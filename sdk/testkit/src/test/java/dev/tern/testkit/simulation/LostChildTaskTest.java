@@ -1,5 +1,6 @@
 package dev.tern.testkit.simulation;
 
+import dev.tern.core.ownership.OwnershipHeader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.spi.Answer;
@@ -81,9 +82,10 @@ final class LostChildTaskTest {
     call(client, TreasuryRef.Requests.balance(AGENT.key()).withMoveHere());
     SimStore.Copy older = store.copy();
     client.caller().call(payment(order), _ -> {});
+    byte[] payee = StoreKeys.image(StoreKeys.Role.HOME, PAYEE);
     assertThat(
             world.runUntil(
-                () -> !store.keys(PAYEE.shard(), StoreKeys.memories(PAYEE)).isEmpty(), 2000))
+                () -> store.peek(PAYEE.shard(), payee).map(OwnershipHeader::versionIn).orElse(0L) > 0, 2000))
         .isTrue();
     lose(older);
   }

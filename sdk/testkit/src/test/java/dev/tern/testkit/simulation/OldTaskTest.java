@@ -145,7 +145,7 @@ final class OldTaskTest {
     Answer retry = restartAndRetry(pay);
 
     assertThat(retry).isInstanceOf(Answer.InDoubt.class);
-    assertThat(List.of(balance("crown"), balance("far"))).containsExactly(-1L, 0L);
+    assertThat(List.of(balance("crown"), balance("far"))).as("after %s", retry).containsExactly(-1L, 0L);
   }
 
   /** No build logs such an update now, so the log comes from a cluster that has the region. */

@@ -1,5 +1,7 @@
 package dev.tern.testkit.simulation;
 
+import dev.tern.core.state.StoredState;
+import java.util.stream.IntStream;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,7 +18,7 @@ import dev.tern.testkit.cluster.SimRegion;
 import java.util.Arrays;
 import java.util.function.BiFunction;
 
-/** Rewrites a task's log in the store of a region that is down. */
+/** Reads what tasks have stored, and rewrites a log in the store of a region that is down. */
 final class TaskLogs {
   private static final int HAS_DIGEST = 0x40;
 
@@ -31,6 +33,19 @@ final class TaskLogs {
   static void takeOutAnswers(SimRegion region, ActorId actor, CallId task, int ofStep) {
     takeOutDigests(region, actor, task);
     rewrite(region, actor, task, (step, index) -> index == ofStep ? withoutAnswers(step) : step);
+  }
+
+  /** Counts the ids of tasks' updates in an actor's stored header. */
+  static long outcomesInHeader(SimRegion region, ActorId actor) {
+    byte[] header =
+        region
+            .store()
+            .peek(actor.shard(), StoreKeys.image(StoreKeys.Role.HOME, actor))
+            .map(it -> StoredState.load(it).header())
+            .orElse(StoredState.NO_BYTES);
+    return IntStream.rangeClosed(0, header.length - Long.BYTES)
+        .filter(at -> new CallId(true, new Input(header, at, Long.BYTES).readLong(), 0).awaited())
+        .count();
   }
 
   private static byte[] withoutAnswers(byte[] stored) {

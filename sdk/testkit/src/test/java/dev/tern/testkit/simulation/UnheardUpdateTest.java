@@ -326,11 +326,19 @@ final class UnheardUpdateTest {
     scenario.world.runForMs(5 * 60_000);
     scenario.heal();
     assertThat(outcomesOf(TreasuryType.INSTANCE.id(), "far")).isPositive();
+    List.of("crown", "far").forEach(this::save);
     scenario.world.runForMs(60 * 60_000);
+    List.of("crown", "far").forEach(this::save);
 
-    assertThat(outcomesOf(TreasuryType.INSTANCE.id(), "crown")).isZero();
     assertThat(outcomesOf(TreasuryType.INSTANCE.id(), "far")).isZero();
     assertThat(outcomesOf(MultiProbeType.INSTANCE.id(), register)).isZero();
+    // The crash took one release before a save had noted it.
+    assertThat(outcomesOf(TreasuryType.INSTANCE.id(), "crown")).isOne();
+    scenario.cluster.nodes().forEach(node -> node.process().pause(9 * DAY_MS));
+    scenario.world.runForMs(9 * DAY_MS + 60_000);
+    save("crown");
+    scenario.world.runForMs(25 * 60_000);
+    assertThat(outcomesOf(TreasuryType.INSTANCE.id(), "crown")).isZero();
   }
 
   @Test
@@ -391,15 +399,22 @@ final class UnheardUpdateTest {
   private void hideAnOutageOfWeeks() {
     scenario.west.nodes().forEach(SimNode::crash);
     scenario.east.nodes().forEach(node -> node.process().pause(20 * DAY_MS));
-    scenario.world.runForMs(20 * DAY_MS + 25 * 60_000);
+    scenario.world.runForMs(20 * DAY_MS + 60_000);
+    save("far");
+    scenario.world.runForMs(24 * 60_000);
     scenario.west.nodes().forEach(SimNode::start);
     scenario.west.nodes().forEach(node -> node.process().stepWallClock(-21 * DAY_MS));
     scenario.world.runForMs(15_000);
   }
 
+  /** What a header holds is looked at only when it is saved. */
+  private void save(String treasury) {
+    confirmed(scenario.inEast, TreasuryRef.Requests.change(treasury, 0));
+  }
+
   private long outcomesOf(int type, String key) {
     ActorId actor = ActorId.of(type, key);
-    return Stream.of(scenario.west, scenario.east)
+    return TaskLogs.outcomesInHeader(scenario.west, actor) + TaskLogs.outcomesInHeader(scenario.east, actor) + Stream.of(scenario.west, scenario.east)
         .flatMap(it -> it.store().keys(actor.shard(), StoreKeys.memories(actor)).stream())
         .filter(it -> StoreKeys.isOutcome(it) || StoreKeys.callOfMemory(it).named())
         .count();
