@@ -132,6 +132,11 @@ public abstract class Activation implements PendingWork.Chore {
   /** Whether all that is unfinished is an everyday wait, which needs no visit unless it lasts. */
   protected abstract boolean patient();
 
+  /** For how long after a visit it needs no other, unless a turn leaves it impatient. */
+  protected long pauseMs(long nowMs) {
+    return patient() ? PendingWork.LONGEST_PAUSE_MS : 0;
+  }
+
   /** Repeats whatever has gone unanswered for too long. */
   protected abstract void pursue(long nowMs);
 
@@ -264,6 +269,7 @@ public abstract class Activation implements PendingWork.Chore {
       return false;
     }
     enlisted = true;
+    host.stats().add(HostStats.Event.ACTOR_VISITED);
     shard.run(() -> visit(nowMs));
     return enlisted;
   }
@@ -461,12 +467,21 @@ public abstract class Activation implements PendingWork.Chore {
           && !shard.closed()
           && dormancy(nowMs) instanceof WakeConditions it) {
         fallDormant(it);
+      } else if (phase == Phase.READY && unfinished()) {
+        pause(pauseMs(nowMs));
       }
     } else if (usedLately) {
       usedLately = false;
       lingerUntilMs = nowMs + LINGER_MS;
     } else if (pins == 0 && nowMs >= lingerUntilMs) {
       rest();
+    }
+  }
+
+  private void pause(long pauseMs) {
+    if (pauseMs > 0) {
+      enlisted = false;
+      postponed = host.chores().addAfter(pauseMs, this);
     }
   }
 

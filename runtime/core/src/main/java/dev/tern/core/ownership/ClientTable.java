@@ -85,7 +85,9 @@ final class ClientTable {
     boolean hasNamed = hasNamed();
     ofTasks = ofTasks == null || ofTasks.isEmpty() ? null : ofTasks;
     out.writeByte(
-        (annex == null ? 0 : HAS_ANNEX | ANNEX_HAS_DATES) | (hasNamed ? HAS_NAMED_DATE : 0) | (ofTasks == null ? 0 : HAS_TASK_OUTCOMES));
+        (annex == null ? 0 : HAS_ANNEX | ANNEX_HAS_DATES)
+            | (hasNamed ? HAS_NAMED_DATE : 0)
+            | (ofTasks == null ? 0 : HAS_TASK_OUTCOMES));
     if (annex != null) {
       annex.writeHeader(out);
     }

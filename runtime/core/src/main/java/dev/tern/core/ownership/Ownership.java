@@ -1,6 +1,5 @@
 package dev.tern.core.ownership;
 
-import dev.tern.core.shard.HostStats;
 import dev.tern.api.Tern;
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Answer;
@@ -19,6 +18,7 @@ import dev.tern.core.link.ShardMessage.Release;
 import dev.tern.core.schema.Catalog;
 import dev.tern.core.sequencer.Sequencer;
 import dev.tern.core.shard.CallAttempt;
+import dev.tern.core.shard.HostStats;
 import dev.tern.core.shard.PendingWork;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.ShardClock;
@@ -305,7 +305,9 @@ public final class Ownership {
 
   private void release(Release it) {
     if (it.atCopy()) {
-      shard.outcomes().release(StoreKeys.memory(it.actor(), shard.host().cluster().region(), it.id()));
+      shard
+          .outcomes()
+          .release(StoreKeys.memory(it.actor(), shard.host().cluster().region(), it.id()));
       notePartner(it);
     } else if (shard.outcomes().awaited().remove(it.actor(), it.id())) {
       shard.host().stats().add(HostStats.Event.OUTCOME_RELEASED);

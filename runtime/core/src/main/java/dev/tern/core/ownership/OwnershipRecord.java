@@ -1,6 +1,5 @@
 package dev.tern.core.ownership;
 
-import dev.tern.core.CallId;
 import dev.tern.api.Instances;
 import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.ActorType;
@@ -8,6 +7,7 @@ import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
+import dev.tern.core.CallId;
 import dev.tern.core.Check;
 import dev.tern.core.activation.Activation;
 import dev.tern.core.activation.Activations;
@@ -271,8 +271,8 @@ public final class OwnershipRecord extends Activation {
   }
 
   void release(CallId call) {
- resident().release(call);
- }
+    resident().release(call);
+  }
 
   void taskStorage(Consumer<TaskStorage> then) {
     if (resident != null) {
@@ -462,8 +462,13 @@ public final class OwnershipRecord extends Activation {
   @Override
   protected boolean patient() {
     return sequencer() != null
-        && !host.budgets().sequencers().halfUsed()
+        && !host.budgets().sequencers().exceeded()
         && !(affairs() instanceof ActorEffects it && it.unfinished());
+  }
+
+  @Override
+  protected long pauseMs(long nowMs) {
+    return patient() && sequencer() instanceof Sequencer it ? it.feed().pauseMs(nowMs) : 0;
   }
 
   @Override

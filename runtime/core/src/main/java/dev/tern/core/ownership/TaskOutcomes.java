@@ -63,7 +63,8 @@ final class TaskOutcomes {
     }
 
     void write(Output out) {
-      AnswerCodec.write(answer, out.writeLong(id.client()).writeLong(id.sequence()).writeInt(method));
+      AnswerCodec.write(
+          answer, out.writeLong(id.client()).writeLong(id.sequence()).writeInt(method));
       CallDates.write(bornMs, out.writeVarLong(list).writeVarLong(untilS));
     }
   }

@@ -16,6 +16,7 @@ import dev.tern.core.link.ShardMessage.Push;
 import dev.tern.core.link.ShardMessage.Step;
 import dev.tern.core.link.ShardMessage.Subscribe;
 import dev.tern.core.shard.HostStats;
+import dev.tern.core.shard.PendingWork;
 import dev.tern.core.shard.SendPacer;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.StoreKeys;
@@ -159,6 +160,16 @@ public final class CopyReplicator {
       }
     }
     unmarkIfDone();
+  }
+
+  /** How long {@link #pursue} can wait. News that is held later is due after the longest pause. */
+  public long pauseMs(long nowMs) {
+    long untilMs = nowMs + PendingWork.LONGEST_PAUSE_MS;
+    for (CopyProgress follower : followers) {
+      boolean awaitsRoom = follower.withheld != null || follower.window.isShut(nowMs);
+      untilMs = Math.min(untilMs, awaitsRoom ? nowMs : follower.heldUntilMs);
+    }
+    return untilMs - nowMs;
   }
 
   /**

@@ -69,6 +69,7 @@ public final class HostStats {
     SHARD_CRASHED,
     OUTBOX_RESUMED,
     ACTOR_LOADED,
+    ACTOR_VISITED,
     READ_SLOW,
     HOST_STRAINED,
     ACTOR_EVICTED,

@@ -5,6 +5,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +40,11 @@ public final class PendingWork {
   /** Longer than most round trips with their commit, and less than half the wait for a repeat. */
   private static final int POSTPONED_MS = 300;
 
+  /**
+   * The longest that a chore may sit out. A repeat after 800 ms is then late by a third at most.
+   */
+  public static final int LONGEST_PAUSE_MS = 250;
+
   private static final int VISITS_A_ROUND = 3000;
 
   /** A visit that sends or reads something weighs as much as this many that only look. */
@@ -53,6 +59,14 @@ public final class PendingWork {
   private final ArrayDeque<Runnable> slices = new ArrayDeque<>();
   private List<Postponed> postponed = new ArrayList<>();
   private List<Postponed> postponedEarlier = new ArrayList<>();
+
+  /** A timing wheel: for each of the next rounds, the chores whose pause ends with it. */
+  private final List<List<Postponed>> paused =
+      Stream.<List<Postponed>>generate(ArrayList::new).limit(LONGEST_PAUSE_MS / PERIOD_MS).toList();
+
+  private int nextRound;
+  private int pausedCount;
+
   private boolean scheduled;
   private boolean slicing;
 
@@ -77,10 +91,21 @@ public final class PendingWork {
     return added;
   }
 
+  /** Adds a chore that has nothing to do for so long, up to {@link #LONGEST_PAUSE_MS}. */
+  public Postponed addAfter(long pauseMs, Chore chore) {
+    int rounds = Math.clamp(Math.ceilDiv(pauseMs, PERIOD_MS), 1, paused.size());
+    Postponed added = new Postponed(chore);
+    paused.get((nextRound + rounds - 1) % paused.size()).add(added);
+    pausedCount++;
+    schedule();
+    return added;
+  }
+
   /** Begins all postponed visits, because what they wait for may have been lost. */
   public void hurry() {
     begin(postponedEarlier);
     begin(postponed);
+    paused.forEach(this::begin);
   }
 
   /**
@@ -115,7 +140,7 @@ public final class PendingWork {
   }
 
   private void schedule() {
-    if (!scheduled && !waiting.isEmpty()) {
+    if (!scheduled && (!waiting.isEmpty() || pausedCount > 0)) {
       scheduled = true;
       loop.scheduleMs(PERIOD_MS, this::round);
     }
@@ -142,6 +167,11 @@ public final class PendingWork {
   }
 
   private void round() {
+    List<Postponed> resumed = paused.get(nextRound);
+    nextRound = (nextRound + 1) % paused.size();
+    begin(resumed);
+    pausedCount -= resumed.size();
+    resumed.clear();
     long nowMs = loop.millis();
     long actionsBefore = actions.getAsLong();
     int due = waiting.size();

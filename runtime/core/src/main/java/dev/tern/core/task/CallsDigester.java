@@ -35,7 +35,7 @@ final class CallsDigester {
   private long calls;
 
   CallsDigester(Catalog catalog, TaskLog log, long start) {
- this.log = log;
+    this.log = log;
     this.catalog = catalog;
     this.calls = start;
   }

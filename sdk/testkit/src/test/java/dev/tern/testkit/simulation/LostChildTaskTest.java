@@ -1,12 +1,12 @@
 package dev.tern.testkit.simulation;
 
-import dev.tern.core.ownership.OwnershipHeader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
 import dev.tern.core.caller.CallerSettings;
+import dev.tern.core.ownership.OwnershipHeader;
 import dev.tern.core.schema.Catalog;
 import dev.tern.core.shard.StoreKeys;
 import dev.tern.testkit.cluster.RegionShape;
@@ -85,7 +85,9 @@ final class LostChildTaskTest {
     byte[] payee = StoreKeys.image(StoreKeys.Role.HOME, PAYEE);
     assertThat(
             world.runUntil(
-                () -> store.peek(PAYEE.shard(), payee).map(OwnershipHeader::versionIn).orElse(0L) > 0, 2000))
+                () ->
+                    store.peek(PAYEE.shard(), payee).map(OwnershipHeader::versionIn).orElse(0L) > 0,
+                2000))
         .isTrue();
     lose(older);
   }

@@ -137,6 +137,8 @@ final class OldTaskTest {
     scenario.settled(scenario.inWest, TreasuryRef.Requests.change("crown", 0));
     Request pay = TreasuryRef.Requests.payAfterAudit("crown", "far", 2).withIdempotencyKey("once");
     scenario.partition();
+    // Or the first run's attempt would wait in the link, and might arrive once that heals.
+    scenario.world.runForMs(3000);
     scenario.settled(scenario.inWest, pay);
     scenario.crashWestAndUnmarkTasks();
     TaskLogs.takeOutAnswers(scenario.west, CROWN, TASK, 2);
@@ -145,7 +147,7 @@ final class OldTaskTest {
     Answer retry = restartAndRetry(pay);
 
     assertThat(retry).isInstanceOf(Answer.InDoubt.class);
-    assertThat(List.of(balance("crown"), balance("far"))).as("after %s", retry).containsExactly(-1L, 0L);
+    assertThat(List.of(balance("crown"), balance("far"))).containsExactly(-1L, 0L);
   }
 
   /** No build logs such an update now, so the log comes from a cluster that has the region. */

@@ -1,7 +1,5 @@
 package dev.tern.testkit.simulation;
 
-import dev.tern.core.state.StoredState;
-import java.util.stream.IntStream;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,9 +12,11 @@ import dev.tern.core.call.AnswerCodec;
 import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.shard.StoredOutcome;
 import dev.tern.core.shard.WallClocks;
+import dev.tern.core.state.StoredState;
 import dev.tern.testkit.cluster.SimRegion;
 import java.util.Arrays;
 import java.util.function.BiFunction;
+import java.util.stream.IntStream;
 
 /** Reads what tasks have stored, and rewrites a log in the store of a region that is down. */
 final class TaskLogs {

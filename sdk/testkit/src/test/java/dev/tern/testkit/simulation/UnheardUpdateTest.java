@@ -414,10 +414,12 @@ final class UnheardUpdateTest {
 
   private long outcomesOf(int type, String key) {
     ActorId actor = ActorId.of(type, key);
-    return TaskLogs.outcomesInHeader(scenario.west, actor) + TaskLogs.outcomesInHeader(scenario.east, actor) + Stream.of(scenario.west, scenario.east)
-        .flatMap(it -> it.store().keys(actor.shard(), StoreKeys.memories(actor)).stream())
-        .filter(it -> StoreKeys.isOutcome(it) || StoreKeys.callOfMemory(it).named())
-        .count();
+    return TaskLogs.outcomesInHeader(scenario.west, actor)
+        + TaskLogs.outcomesInHeader(scenario.east, actor)
+        + Stream.of(scenario.west, scenario.east)
+            .flatMap(it -> it.store().keys(actor.shard(), StoreKeys.memories(actor)).stream())
+            .filter(it -> StoreKeys.isOutcome(it) || StoreKeys.callOfMemory(it).named())
+            .count();
   }
 
   /** Leaves a task half done, with an update that the east has applied and never answered. */
