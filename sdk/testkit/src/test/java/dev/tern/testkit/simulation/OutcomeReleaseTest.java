@@ -1,5 +1,8 @@
 package dev.tern.testkit.simulation;
 
+import dev.tern.testkit.probe.SingleProbeType;
+import dev.tern.core.shard.StoreKeys;
+import dev.tern.core.ActorId;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.spi.Answer;
@@ -20,5 +23,17 @@ final class OutcomeReleaseTest {
     assertThat(answer).isInstanceOf(Answer.Confirmed.class);
     assertThat(scenario.cluster.count(HostStats.Event.OUTCOME_RELEASED)).isEqualTo(3);
     assertThat(scenario.cluster.count(HostStats.Event.OUTCOME_READ)).isZero();
+  }
+
+  @Test
+  void onlyWhatItsReceiversHeaderHasNoRoomForTakesARow() {
+    for (int round = 1; round <= 10; round++) {
+      scenario.settled(scenario.inWest, Requests.relay("match", round, "player", "guild"));
+    }
+
+    ActorId player = ActorId.of(SingleProbeType.INSTANCE.id(), "player");
+    assertThat(TaskLogs.outcomesInHeader(scenario.west, player)).isEqualTo(8);
+    assertThat(scenario.west.store().keys(player.shard(), StoreKeys.memories(player))).hasSize(2);
+    assertThat(scenario.cluster.count(HostStats.Event.OUTCOME_RELEASED)).isEqualTo(30);
   }
 }

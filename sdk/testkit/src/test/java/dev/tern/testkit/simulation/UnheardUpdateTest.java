@@ -1,5 +1,6 @@
 package dev.tern.testkit.simulation;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.spi.Answer;
@@ -267,6 +268,27 @@ final class UnheardUpdateTest {
 
     assertThat(confirmed(scenario.inWest, payOut)).isEqualTo(90L);
     assertThat(balance("far")).isEqualTo(90);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"stays", "restarts", "moves and returns"})
+  void noSaveOfItsReceiverTakesAnAwaitedOutcomeForReleased(String receiver) {
+    Request payOut = payOutUnheard(PAY_OUT);
+    if (receiver.equals("restarts")) {
+      scenario.east.nodes().forEach(SimNode::crash);
+      scenario.east.nodes().forEach(SimNode::start);
+      scenario.world.runForMs(15_000);
+    } else if (receiver.equals("moves and returns")) {
+      confirmed(scenario.inWest, TreasuryRef.Requests.balance("far").withMoveHere());
+      confirmed(scenario.inEast, TreasuryRef.Requests.balance("far").withMoveHere());
+    }
+    confirmed(scenario.inEast, TreasuryRef.Requests.payOrUndo("other", "far"));
+    save("far");
+    scenario.world.runForMs(45 * 60_000);
+    save("far");
+
+    assertThat(confirmed(scenario.inWest, payOut)).isEqualTo(90L);
+    assertThat(balance("far")).isEqualTo(95);
   }
 
   @Test
