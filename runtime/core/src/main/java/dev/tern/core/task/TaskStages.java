@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -36,7 +35,7 @@ final class TaskStages {
 
   private final List<Stage<?>> unswept = new ArrayList<>();
   private final List<Failure> failures = new ArrayList<>(0);
-  private final Map<Throwable, Failure> byThrown = new IdentityHashMap<>(0);
+  private final IdentityHashMap<Throwable, Failure> byThrown = new IdentityHashMap<>(0);
   private int sweepAt = LEAST_SWEEP;
   private int turn;
 

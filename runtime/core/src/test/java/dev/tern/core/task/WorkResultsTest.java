@@ -110,7 +110,7 @@ final class WorkResultsTest {
     ring.add(List.of(ring));
     return Stream.of(
         Arguments.of(List.of(new StringBuilder()), "StringBuilder"),
-        Arguments.of(sorted(Comparator.comparing(String::length)), "comparator"),
+        Arguments.of(sorted(Comparator.comparingInt(String::length)), "comparator"),
         Arguments.of(new Caseless(), "ignores case"),
         Arguments.of(Named.of("a ring", ring), "nests"),
         Arguments.of(

@@ -1,14 +1,14 @@
 package dev.tern.testkit.simulation;
 
-import dev.tern.testkit.probe.SingleProbeType;
-import dev.tern.core.shard.StoreKeys;
-import dev.tern.core.ActorId;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.spi.Answer;
+import dev.tern.core.ActorId;
 import dev.tern.core.shard.HostStats;
+import dev.tern.core.shard.StoreKeys;
 import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.probe.SingleProbeRef.Requests;
+import dev.tern.testkit.probe.SingleProbeType;
 import org.junit.jupiter.api.Test;
 
 final class OutcomeReleaseTest {

@@ -89,7 +89,10 @@ final class UnattendedUpdateTest {
   void itIsListedAndPaysNothingAgainAfterAHiddenOutageOfWeeks() {
     scenario.west.nodes().forEach(SimNode::crash);
     scenario.east.nodes().forEach(node -> node.process().pause(20 * DAY_MS));
-    scenario.world.runForMs(20 * DAY_MS + 25 * 60_000);
+    scenario.world.runForMs(20 * DAY_MS + 60_000);
+    // What a header holds is forgotten only when it is saved.
+    scenario.confirmed(scenario.inEast, TreasuryRef.Requests.change("far", 0));
+    scenario.world.runForMs(24 * 60_000);
     startWestWithClockOffBy(-20 * DAY_MS);
 
     assertPaidOnce(1);
