@@ -1,6 +1,9 @@
 package dev.tern.recovery;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tern.core.directory.Topology;
+import dev.tern.core.recovery.RecoveryRequest;
 import dev.tern.recovery.Restore.Tally;
 import java.time.Instant;
 import java.util.Collections;
@@ -63,13 +66,25 @@ final class ActorRestore {
 
   CompletableFuture<Tally> run() {
     return findTrades()
-        .thenCompose(_ -> ShardSweep.run(envoy.loop(), "restore", this::restore, progress))
+        .thenCompose(_ -> ShardSweep.run(envoy, "restore", this::restore, progress))
         .thenCompose(_ -> envoy.amend(this::end))
         .thenApply(_ -> tally);
   }
 
   private CompletableFuture<Void> restore(int shard) {
-    return partOf(shard).carryOut(trades, erasures).thenAccept(it -> tally = tally.plus(it));
+    return awaitNames(shard)
+        .thenCompose(_ -> partOf(shard).carryOut(trades, erasures))
+        .thenAccept(it -> tally = tally.plus(it));
+  }
+
+  /** A new cluster's directory reserves no name until every region has answered for its shard. */
+  private CompletableFuture<?> awaitNames(int shard) {
+    return frozen.awaitsDirectory()
+        ? envoy.ask(
+            requireNonNull(frozen.region(LostRegions.open(frozen).getFirst().heir())),
+            shard,
+            new RecoveryRequest.CheckNames())
+        : CompletableFuture.completedFuture(null);
   }
 
   /** A survivor's backup counts too: it holds the actors that moved to a lost region later. */
@@ -84,7 +99,7 @@ final class ActorRestore {
     }
     progress.accept("Looking for trades of the last week that the backups lack.");
     return ShardSweep.run(
-            envoy.loop(),
+            envoy,
             "find the trades of",
             SHARDS_SEARCHED_AT_ONCE,
             shard ->
@@ -109,7 +124,7 @@ final class ActorRestore {
     }
     Set<String> losses = new TreeSet<>(trades.gaps().since(earliest));
     return ShardSweep.run(
-            envoy.loop(),
+            envoy,
             "check the trades of",
             shard ->
                 trades.of(shard).entrySet().stream()

@@ -50,6 +50,13 @@ public final class DirectoryCheckPoll {
     return problem;
   }
 
+  /** Why the directory failed a request, for an operator. */
+  public String explain(String reason) {
+    return reason.equals(DirectoryCheck.UNFINISHED) && latest.unfinished()
+        ? describe(latest)
+        : reason;
+  }
+
   void poll() {
     directory.check(
         result -> {
@@ -86,7 +93,7 @@ public final class DirectoryCheckPoll {
 
   private String nameOf(int id) {
     if (!(view.topology().region(id) instanceof Topology.Region region)) {
-      return "region " + id;
+      return id == DirectoryCheck.ANY_REGION ? "any region that has joined" : "region " + id;
     }
     return region.standing().lost() ? "the restore of " + region.name() : region.name();
   }

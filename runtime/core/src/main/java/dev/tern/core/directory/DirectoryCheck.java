@@ -30,8 +30,14 @@ public record DirectoryCheck(
   /** Stands for a region's topology, among the numbers of its shards. */
   public static final int TOPOLOGY = Limits.SHARDS;
 
+  /** Is awaited by a directory that was rebuilt from nothing, until it is told a topology. */
+  public static final int ANY_REGION = 0;
+
   /** A shard whose last claim is from an older round gives its names again. */
   private static final int MOST_ROUNDS = 64;
+
+  private static final int BITS_OF_CLAIMS = 36;
+  private static final long MOST_TERMS = 1L << (Long.SIZE - 2 - BITS_OF_CLAIMS);
 
   /**
    * @param parts shards and {@link #TOPOLOGY}; never changed
@@ -121,6 +127,23 @@ public record DirectoryCheck(
         false);
   }
 
+  DirectoryCheck awaitingAnyRegion() {
+    BitSet parts = new BitSet();
+    parts.set(TOPOLOGY);
+    return new DirectoryCheck(position, earlier, List.of(new Awaited(ANY_REGION, parts)), vouched);
+  }
+
+  /**
+   * A deposed leader's log may end in claims that were never committed, and a cold start may go on
+   * from it. So each term counts its claims from above those of the last.
+   */
+  DirectoryCheck inTerm(long term) {
+    long first = Math.min(term, MOST_TERMS) << BITS_OF_CLAIMS;
+    return first > position.claims()
+        ? new DirectoryCheck(new ClaimPosition(round(), first), earlier, awaited, vouched)
+        : this;
+  }
+
   DirectoryCheck afterClaim() {
     return new DirectoryCheck(
         new ClaimPosition(round(), position.claims() + 1), earlier, awaited, vouched);
@@ -151,12 +174,14 @@ public record DirectoryCheck(
    * claimed may live anywhere. So a round begins that holds no position, and all shards give their
    * names. Some may be only in a backup, so a lost region stays awaited, and its restore begins
    * another such round. If it goes after it has answered, every log that knows it to be gone has
-   * its claims. The regions of a whole backup begin such a round too.
+   * its claims. The regions that waited for a restore begin such a round too, as they get their
+   * ids. No cold start awaits them before that, and the log may have forgotten that they have
+   * names.
    */
   DirectoryCheck afterInstalling(Topology before, Topology next) {
     // Every replica must derive the same id, and the last one was drawn at random.
     long id = (round() * 0x9E3779B97F4A7C15L + next.version()) | 1;
-    if (before.awaitsBackup() && next.ancestry().backup() != 0 && !next.awaitsBackup()) {
+    if (before.awaitsBackup() && !next.awaitsBackup()) {
       return new DirectoryCheck(
           new ClaimPosition(id, 0), List.of(), everyone(next, _ -> false), false);
     }

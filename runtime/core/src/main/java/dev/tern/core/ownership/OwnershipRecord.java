@@ -274,6 +274,12 @@ public final class OwnershipRecord extends Activation {
     resident().release(call);
   }
 
+  void reviewLeases() {
+    if (affairs() instanceof ActorEffects affairs) {
+      affairs.reviewLeases();
+    }
+  }
+
   void taskStorage(Consumer<TaskStorage> then) {
     if (resident != null) {
       then.accept(new OwnedTaskStorage(shard, this, resident));

@@ -12,24 +12,29 @@ import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.WitnessWait;
 import dev.tern.core.store.Store;
 import java.util.ArrayList;
-import java.util.BitSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Holds back a commit of Tern's own store until most of its group's witnesses have its marks in
- * memory. So nothing is confirmed whose loss they would miss, even if its host dies at once.
+ * Holds back a commit of Tern's own store until a witness has its marks in memory. Only one on
+ * another node, with no replica of the group, will do: a disk goes back while its node is stopped,
+ * and the host may die as it answers. If there is no such witness, nothing waits.
  *
  * <p>A round begins only when the store has the commit. A witness that was told sooner could not
  * tell a store that has lost it from one that it never reached. journal/witnessed-commits.md has
  * the argument and the cost.
  */
 final class StoredMarkRounds {
-  private static final int REPEAT_MS = 100;
+  private static final long REPEAT_NANOS = 100_000_000;
 
-  /** With no more nodes than this, the replicas that hold a commit are most of the witnesses. */
-  private static final int REPLICAS = 3;
+  /** The others are told once the first has taken twice the usual time, and this much more. */
+  private static final long SLACK_NANOS = 1_000_000;
+
+  /** One round in so many tells them all at once, to see which is the quickest now. */
+  private static final int RACE_ONE_IN = 31;
 
   private record Told(Shard shard, CommitMark mark) {}
 
@@ -37,8 +42,12 @@ final class StoredMarkRounds {
   private final Store store;
   private final CommitMarkGossip exchange;
   private final Map<Long, Round> open = new LinkedHashMap<>();
+
+  /** For each group, the witness that ended its last round. */
+  private final Map<Integer, LocalWitness> quickest = new HashMap<>();
+
   private long lastRound;
-  private boolean repeatScheduled;
+  private long usualNanos = SLACK_NANOS;
 
   StoredMarkRounds(Loop loop, Store store, CommitMarkGossip exchange) {
     this.loop = loop;
@@ -47,7 +56,8 @@ final class StoredMarkRounds {
   }
 
   WitnessWait begin(int group, List<Shard> shards, long[] written, int[] stale) {
-    if (!needed(group)) {
+    List<LocalWitness> witnesses = apart(group);
+    if (witnesses.isEmpty()) {
       return WitnessWait.NONE;
     }
     List<Told> marks = new ArrayList<>(0);
@@ -66,8 +76,13 @@ final class StoredMarkRounds {
     }
     Round round = new Round(++lastRound, group, marks);
     open.put(round.number, round);
-    round.tell();
-    repeatLater();
+    if (round.number % RACE_ONE_IN > 0
+        && quickest.get(group) instanceof LocalWitness first
+        && witnesses.contains(first)) {
+      round.tell(List.of(first), 2 * usualNanos + SLACK_NANOS);
+    } else {
+      round.tell(witnesses, REPEAT_NANOS);
+    }
     return round;
   }
 
@@ -84,46 +99,29 @@ final class StoredMarkRounds {
   }
 
   void heard(ShardMessage.MarksHeld answer) {
-    if (open.get(answer.round()) instanceof Round round && answer.witness() < round.asked.size()) {
-      round.answered.set(answer.witness());
-      round.endIfHeld();
+    if (open.get(answer.round()) instanceof Round round && answer.witness() < round.told.size()) {
+      quickest.put(round.group, round.told.get(answer.witness()));
+      // One long wait must not delay the next rounds' second tries.
+      long tookNanos = Math.min(loop.nanos() - round.beganNanos, 4 * usualNanos + SLACK_NANOS);
+      usualNanos += (tookNanos - usualNanos) / 16;
+      round.end();
     }
   }
 
-  /** Tells all who have not answered, as when the witnesses have changed. */
-  void repeat() {
-    for (Round round : List.copyOf(open.values())) {
-      if (!round.endIfHeld()) {
-        round.tell();
+  /** Says that the witnesses have changed. */
+  void regroup() {
+    List.copyOf(open.values()).forEach(Round::repeat);
+  }
+
+  /** The group's witnesses that share a node neither with this host nor with a replica. */
+  private List<LocalWitness> apart(int group) {
+    List<LocalWitness> apart = new ArrayList<>(0);
+    for (LocalWitness witness : exchange.neighbours(group)) {
+      if (!exchange.isOnThisNode(witness) && !store.hasReplicaOn(group, witness.address())) {
+        apart.add(witness);
       }
     }
-  }
-
-  /** A node that has a replica is told by the commit's own replication. */
-  private boolean needed(int group) {
-    List<LocalWitness> others = exchange.neighbours(group);
-    if (exchange.witnessCount() > REPLICAS) {
-      return true;
-    }
-    for (LocalWitness witness : others) {
-      if (!store.hasReplicaOn(group, witness.address())) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  private void repeatLater() {
-    if (!repeatScheduled && !open.isEmpty()) {
-      repeatScheduled = true;
-      loop.scheduleMs(
-          REPEAT_MS,
-          () -> {
-            repeatScheduled = false;
-            repeat();
-            repeatLater();
-          });
-    }
+    return apart;
   }
 
   /** The marks of one commit or fence check. */
@@ -132,11 +130,9 @@ final class StoredMarkRounds {
     final int group;
     final List<Told> marks;
     final byte[] packed;
-    final List<LocalWitness> asked = new ArrayList<>();
-
-    /** By their places in {@link #asked}. */
-    final BitSet answered = new BitSet();
-
+    final long beganNanos = loop.nanos();
+    final List<LocalWitness> told = new ArrayList<>(1);
+    Loop.@Nullable Timer timer;
     boolean over;
 
     Round(long number, int group, List<Told> marks) {
@@ -153,39 +149,39 @@ final class StoredMarkRounds {
       return over;
     }
 
-    void tell() {
-      for (LocalWitness witness : exchange.neighbours(group)) {
-        if (!asked.contains(witness)) {
-          asked.add(witness);
+    void tell(List<LocalWitness> witnesses, long patienceNanos) {
+      for (LocalWitness witness : witnesses) {
+        if (!told.contains(witness)) {
+          told.add(witness);
         }
-        if (!holds(witness)) {
-          exchange.send(
-              witness, new ShardMessage.HoldMarks(number, asked.indexOf(witness), packed));
-        }
+        exchange.send(witness, new ShardMessage.HoldMarks(number, told.indexOf(witness), packed));
+      }
+      cancelTimer();
+      timer = loop.schedule(patienceNanos, this::repeat);
+    }
+
+    void repeat() {
+      List<LocalWitness> witnesses = apart(group);
+      // Nothing that waits will run once its shard is closed.
+      if (witnesses.isEmpty() || marks.stream().allMatch(it -> it.shard().closed())) {
+        end();
+      } else {
+        tell(witnesses, REPEAT_NANOS);
       }
     }
 
-    /** It also ends once it has no open shard, since nothing that waits for it will then run. */
-    boolean endIfHeld() {
-      int lacking = 0;
-      for (LocalWitness witness : exchange.neighbours(group)) {
-        lacking += holds(witness) ? 0 : 1;
+    private void cancelTimer() {
+      if (timer != null) {
+        timer.cancel();
       }
-      over =
-          2 * lacking < exchange.witnessCount()
-              || !needed(group)
-              || marks.stream().allMatch(it -> it.shard().closed());
-      if (over) {
-        open.remove(number);
-        marks.forEach(it -> it.shard().witnesses().witnessed(it.mark()));
-        marks.getFirst().shard().pipeline().witnessed();
-      }
-      return over;
     }
 
-    private boolean holds(LocalWitness witness) {
-      int place = asked.indexOf(witness);
-      return place >= 0 && answered.get(place);
+    void end() {
+      cancelTimer();
+      over = true;
+      open.remove(number);
+      marks.forEach(it -> it.shard().witnesses().witnessed(it.mark()));
+      marks.getFirst().shard().pipeline().witnessed();
     }
   }
 }

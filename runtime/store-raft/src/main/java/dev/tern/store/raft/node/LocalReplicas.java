@@ -15,6 +15,7 @@ import dev.tern.store.raft.group.Replicas;
 import dev.tern.store.raft.group.SetAsideFiles;
 import dev.tern.store.raft.group.guard.GroupMembers;
 import dev.tern.store.raft.group.guard.LogPosition;
+import dev.tern.store.raft.group.guard.PlannedMembers;
 import dev.tern.store.raft.group.guard.ReplicaStatus;
 import dev.tern.store.raft.identity.DiskIdentity;
 import dev.tern.store.raft.identity.FoundingDisk;
@@ -30,6 +31,7 @@ import dev.tern.store.raft.wire.GroupView;
 import dev.tern.store.raft.wire.PlacementPlan;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -60,6 +62,7 @@ public final class LocalReplicas implements ReplicaOwner {
   private final Address self;
   private final DiskWorkers workers;
   private final StoreFolder folder;
+  private final DepartedNodes departed;
   private final ForkedDirectoryClaims keptClaims;
   private final StorePlatform.TableStorage memory;
   private final Replicas replicas;
@@ -82,11 +85,11 @@ public final class LocalReplicas implements ReplicaOwner {
 
   private boolean stopped;
 
-  /** See {@link StoreFolder#sawSpread}. */
-  private boolean sawSpread;
-
   /** Whether {@link #known} is more than the founding that a new disk has been told of. */
   private boolean informed;
+
+  /** Whether the directory's last plan came from its leader. */
+  private boolean directoryIsLed;
 
   /** By group: what keeps it from being as it should be here, besides a replica's health. */
   private final Map<Integer, String> warnings = new ConcurrentSkipListMap<>();
@@ -139,13 +142,14 @@ public final class LocalReplicas implements ReplicaOwner {
         .forEach(members -> founders.put(founders.size(), members));
     founders.put(DIRECTORY, store.cluster().founders().stream().map(FoundingDisk::node).toList());
     founders.forEach((group, members) -> known.put(group, GroupView.leaderless(group, members)));
-    sawSpread = folder.sawSpread() || !directoryIsAtHome();
+    departed =
+        new DepartedNodes(
+            folder, workers, self.region(), identity.listedAbroad(), !directoryIsAtHome());
     informed = disk.foundsStore(self);
     for (PlacementPlan plan : folder.readLayout()) {
       known.replace(plan.group(), plan.view());
       informed = true;
     }
-    noteSpread();
     for (int group : founders.keySet()) {
       if (folder.isForeign(group, identityOf(group))) {
         throw new IdentityMismatch(
@@ -249,7 +253,9 @@ public final class LocalReplicas implements ReplicaOwner {
             .anyMatch(it -> !it.replica().caughtUp() && it.replica().leader() == null),
         groups,
         members.isEmpty() ? hint(0).members() : members,
-        informed ? List.copyOf(known.values()) : List.of());
+        informed ? List.copyOf(known.values()) : List.of(),
+        departed.retired(),
+        departed.excused());
   }
 
   /** An emptied founder knows only of the founding, so it is alone only once it has caught up. */
@@ -273,7 +279,7 @@ public final class LocalReplicas implements ReplicaOwner {
 
   /** A disk from before a second region joined knows of none, but the configuration does. */
   private List<Address> withThoseAbroad(int group, List<Address> near, LogPosition log) {
-    return group != DIRECTORY || sawSpread
+    return group != DIRECTORY || !directoryIsAtHome()
         ? near
         : Stream.concat(near.stream(), identity.mayHoldAbroad(log).stream()).distinct().toList();
   }
@@ -293,7 +299,7 @@ public final class LocalReplicas implements ReplicaOwner {
   }
 
   private boolean directoryIsAtHome() {
-    return hint(DIRECTORY).members().stream().allMatch(it -> it.region().equals(self.region()));
+    return hint(DIRECTORY).isAllIn(self.region());
   }
 
   @Override
@@ -329,12 +335,29 @@ public final class LocalReplicas implements ReplicaOwner {
         : ReplicaStatus.withoutLog(at, GroupMembers.of(hint(number).members()));
   }
 
+  @Override
+  public @Nullable PlannedMembers lastPlan(String group) {
+    if (directoryIsLed || !group.equals(GroupView.nameOf(DIRECTORY))) {
+      return null;
+    }
+    return Stream.concat(
+            Stream.of(hint(DIRECTORY)).filter(_ -> informed), identity.viewsOfNeighbours(DIRECTORY))
+        .map(it -> new PlannedMembers(GroupMembers.of(it.members()), committedIn(it)))
+        .max(Comparator.comparing(PlannedMembers::committed))
+        .filter(it -> it.roster().spansRegions())
+        .orElse(null);
+  }
+
+  private static LogPosition committedIn(GroupView view) {
+    return view.committedIndex() == 0
+        ? LogPosition.NONE
+        : new LogPosition(view.term(), view.committedIndex());
+  }
+
   /** An entry that the group had committed when this node was no member, if it knows of one. */
   private LogPosition committedElsewhere(int group) {
     GroupView view = known.get(group);
-    return view == null || view.committedIndex() == 0 || view.members().contains(self)
-        ? LogPosition.NONE
-        : new LogPosition(view.term(), view.committedIndex());
+    return view == null || view.members().contains(self) ? LogPosition.NONE : committedIn(view);
   }
 
   private Optional<Integer> numberOf(String group) {
@@ -385,6 +408,8 @@ public final class LocalReplicas implements ReplicaOwner {
     boolean moved = false;
     for (PlacementPlan plan : plans) {
       if (plan.group() == DIRECTORY) {
+        directoryIsLed = plan.fresh();
+        replaceLostDirectory();
         noteMissingDirectory(plan);
         lookForSecondDirectory(plan);
       }
@@ -394,6 +419,9 @@ public final class LocalReplicas implements ReplicaOwner {
       }
       moved |= !informed || !sameNodes(hint(plan.group()).members(), plan.view().members());
       informed = true;
+      if (plan.group() != DIRECTORY) {
+        departed.moved(hint(plan.group()), plan.view());
+      }
       known.put(plan.group(), plan.view());
       follow(plan);
     }
@@ -402,24 +430,25 @@ public final class LocalReplicas implements ReplicaOwner {
             || (!plans.isEmpty()
                 && plans.stream()
                     .allMatch(it -> it.group() == DIRECTORY || it.fresh() || !it.includes(self)));
+    departed.heardOf(identity.retiredByNeighbours());
+    departed.review(hint(DIRECTORY), identity.listedAbroad());
     if (moved) {
-      noteSpread();
       List<PlacementPlan> hints = known.values().stream().map(PlacementPlan::hint).toList();
-      workers.chore(() -> attempt("note where the groups are", () -> folder.writeLayout(hints)));
-    }
-  }
-
-  private void noteSpread() {
-    if (!sawSpread && !directoryIsAtHome()) {
-      sawSpread = true;
-      workers.chore(() -> attempt("note that the directory has spread", folder::markSpread));
+      workers.attempt("note where the groups are", () -> folder.writeLayout(hints));
     }
   }
 
   /** Every region has groups of the same numbers, and shares only the directory. */
   private boolean isForeign(PlacementPlan plan) {
-    return plan.group() != DIRECTORY
-        && plan.view().members().stream().anyMatch(it -> !it.region().equals(self.region()));
+    return plan.group() != DIRECTORY && !plan.view().isAllIn(self.region());
+  }
+
+  /** If every member has lost its replica, nobody is left to say that this one is needed. */
+  private void replaceLostDirectory() {
+    String name = GroupView.nameOf(DIRECTORY);
+    if (!held.containsKey(DIRECTORY) && lastPlan(name) instanceof PlannedMembers plan) {
+      needed(name, plan.roster().members(), plan.committed());
+    }
   }
 
   /** An emptied node is ready before it opens that replica, and no other may be emptied by then. */
@@ -501,8 +530,9 @@ public final class LocalReplicas implements ReplicaOwner {
         .onChange(
             () -> {
               if (opened.replica().caughtUp() && opened.equals(held.get(group))) {
-                Chore mark = () -> folder.markFounded(group, identityOf(group));
-                workers.chore(() -> attempt("mark " + base.name() + " as founded", mark));
+                workers.attempt(
+                    "mark " + base.name() + " as founded",
+                    () -> folder.markFounded(group, identityOf(group)));
               }
             });
   }
@@ -518,7 +548,7 @@ public final class LocalReplicas implements ReplicaOwner {
     Runnable finish =
         () -> {
           if (retire) {
-            attempt(
+            DiskWorkers.attemptNow(
                 "delete the replica of " + GroupView.nameOf(number),
                 () -> folder.retire(number, term, sawItsRemoval));
             needed.remove(number);
@@ -531,17 +561,5 @@ public final class LocalReplicas implements ReplicaOwner {
 
   private static boolean sameNodes(List<Address> some, List<Address> others) {
     return Set.copyOf(some).equals(Set.copyOf(others));
-  }
-
-  private interface Chore {
-    void run() throws IOException;
-  }
-
-  private static void attempt(String what, Chore chore) {
-    try {
-      chore.run();
-    } catch (IOException e) {
-      LOG.warn("Could not {}; check the disk", what, e);
-    }
   }
 }
