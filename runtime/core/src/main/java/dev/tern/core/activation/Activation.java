@@ -478,8 +478,9 @@ public abstract class Activation implements PendingWork.Chore {
     }
   }
 
+  /** Where memory is short, a repeat or a turn to dormancy that comes late would hold some. */
   private void pause(long pauseMs) {
-    if (pauseMs > 0) {
+    if (pauseMs > 0 && !host.budgets().pool().halfUsed()) {
       enlisted = false;
       postponed = host.chores().addAfter(pauseMs, this);
     }

@@ -468,7 +468,7 @@ public final class OwnershipRecord extends Activation {
   @Override
   protected boolean patient() {
     return sequencer() != null
-        && !host.budgets().sequencers().exceeded()
+        && !host.budgets().sequencers().halfUsed()
         && !(affairs() instanceof ActorEffects it && it.unfinished());
   }
 
