@@ -41,6 +41,25 @@ The name is in its founders' names, so the identity file did not change, and a d
 The standby applies the log from the start of the fill. What that makes of a row which it lacks is rubbish, and the row's page replaces it. `PUT_STAGED` makes one row out of another, so a shard's staged value is copied first.
 A page is 128 KiB, and is read twice: once to warm the caches, and once under the lock. A page also deletes what else lies in its range, so a second fill needs no emptying.
 
+## Spreading, and giving way
+
+In [the whole peak](where-time-goes.md), Virginia was the nearest region to both Frankfurt and Oregon. Its guests filled its disks, and its own replicas failed with them.
+
+**A region counts as 120 ms further for each other copy that it holds.** Every region weighs that by itself, in its first minute and whenever it must choose again. Each move lowers one sum that all share, so they come to rest.
+The best assignment of all would need every pair's distance in one place. Regions have only their own.
+The price falls on one region: Oregon's standby is now 150 ms away, where it was 70, and its marked updates and effects abroad wait that much longer.
+
+**A guest gives way** while its node has less free disk than a reserve for the node's own store. The node says so to the members of each group that it holds, and their leaders refuse rows, as if they were away.
+
+| design | why not |
+| --- | --- |
+| Close the guest on that node | It could not be promoted, nor free anything. |
+| The follower refuses what its leader sends | The leader would keep its log for it, and then send it a whole snapshot. Two such followers would hold up a seal. |
+| A reserve that is a share of the disk | A laptop with a tenth of its disk free would have no standbys. |
+| Give up the standby, and delete it | It may be the last copy. |
+
+**Left.** One node that is short stops its groups, though another node may have room: placement does not know of it. A spare that is short is sent the same window again and again.
+
 ## A cut by one number
 
 A first version of the standby's rules was written for one Lamport stamp in place of a vector, with a note in the log of how far the standby had come. It was dropped before it ever ran, for [the vector](standby.md#one-cut-through-all-groups).

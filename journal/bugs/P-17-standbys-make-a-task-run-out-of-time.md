@@ -1,6 +1,6 @@
 # P-17. With standbys, a task with a few steps abroad runs out of time
 
-**Open.** It needs no fault. The task is answered *in doubt*, and a retry with its key gets its outcome.
+**Partly fixed.** It needs no fault. The task is answered *in doubt*, and a retry with its key gets its outcome.
 
 **Found by** The scenario `upgrade` in [run 16 of the check of the promises](../../tests/promises/RESULTS.md), the first with standbys on by default.
 
@@ -27,7 +27,11 @@ A trace of one seed shows six waits at a gate, two for each step, and each of ab
 
 With no deadline the twelve seeds take 916 to 2,072 ms, and two take over 2 s. So with these messages no deadline both serves the task and keeps the promise of an answer within 2 s.
 
-**Fix** None yet. These were weighed, and none was built.
+**Fix** A step and its answer now travel while their causes are shipped, and [the standby tells the receiver](../early-messages.md). Two of the twelve seeds are still in doubt, whose regions are over 230 ms apart.
+
+**Left** A step on a multi-instance actor still waits at both senders.
+
+These were weighed, and not built.
 
 | option | why not |
 | --- | --- |
@@ -37,6 +41,5 @@ With no deadline the twelve seeds take 916 to 2,072 ms, and two take over 2 s. S
 | Hold a forwarded task's attempt for 1.45 s, in place of 1.1 s | A task that ends just after 1.1 s would save up to a round trip. But the retry would leave later, too late for a Java client's 1.7 s on a long link. |
 | Ship more often | Spans leave 40 ms apart, so it gains little beside a round trip, and [it costs CPU](../standby-shipping.md#what-it-costs). |
 | Turn standbys off by default | A destroyed region would again lose all since its last backup. |
-| Send a step while its cause is shipped, and have the standby tell the receiver | The waits would overlap, so this is the one to try. It is a new protocol. |
 
-**Test** `TaskAbroadTest#andWithThem` is expected to fail. Its neighbours hold that the task is served without standbys, and that with them a retry is served and repeats no payment.
+**Test** `TaskAbroadTest#andWithThem` is expected to fail. Its neighbours hold that a step is answered early, that the task is served without standbys, and that with them a retry is served and repeats no payment.
