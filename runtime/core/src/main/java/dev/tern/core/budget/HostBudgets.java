@@ -32,6 +32,7 @@ import dev.tern.core.Check;
  * @param keptResults bounds the results that copies have yet to write a second time; beyond it they
  *     do
  * @param taskMarks bounds the tasks that are unfinished; beyond it new ones are refused
+ * @param taskRuns bounds their runs under way; beyond it new tasks are refused, and retries wait
  * @param ticking bounds the actors that ticks and timers keep awake; beyond it they get alarms
  * @param waking bounds the actors that are being woken for their alarms and outboxes
  * @param waiting bounds the actors that letters and trades keep awake; beyond it they rest
@@ -64,6 +65,7 @@ public record HostBudgets(
     ByteBudget tracking,
     ByteBudget keptResults,
     ByteBudget taskMarks,
+    ByteBudget taskRuns,
     ByteBudget ticking,
     ByteBudget waking,
     ByteBudget waiting,
@@ -101,7 +103,7 @@ public record HostBudgets(
         pool.whole,
         pool.whole.part(Long.MAX_VALUE),
         // A quarter for the filters in use, and as much for those that sweeps are building.
-        /* keyFilters= */ pool.share(16, memory / 2),
+        /* keyFilters= */ pool.share(15, memory / 2),
         /* copies= */ pool.share(7, forCopies),
         /* dormant= */ pool.share(2, forCopies / 2),
         /* copyPages= */ pool.share(1, forCopies),
@@ -118,6 +120,7 @@ public record HostBudgets(
         /* tracking= */ pool.share(1, BURST_BYTES),
         /* keptResults= */ pool.share(0, memory / 2),
         /* taskMarks= */ pool.share(1, Math.max(memory / 8, LEAST_TASK_MARK_BYTES)),
+        /* taskRuns= */ pool.share(1, working),
         /* ticking= */ pool.share(1, memory / 3),
         /* waking= */ pool.share(1, memory / 8),
         waiting,

@@ -2,6 +2,8 @@ package dev.tern.core.task;
 
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
+import dev.tern.core.budget.BudgetShare;
+import dev.tern.core.budget.ByteBudget;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.caller.Caller;
 import dev.tern.core.schema.Catalog;
@@ -14,6 +16,7 @@ import dev.tern.core.shard.TaskKeyStamp;
 import dev.tern.core.shard.TaskStorage;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +49,7 @@ final class RunningTasks {
   private final Catalog catalog;
   private final TaskMarks marks;
   private final Listener listener;
+  private final BudgetShare memory;
 
   /** Oldest first. */
   private final Map<TaskName, TaskRun> runs = new LinkedHashMap<>();
@@ -65,6 +69,16 @@ final class RunningTasks {
     this.catalog = catalog;
     this.marks = marks;
     this.listener = listener;
+    this.memory = new BudgetShare(budget());
+  }
+
+  boolean haveRoom() {
+    return !budget().exceeded();
+  }
+
+  /** Gives back what the runs hold of their host's memory, because the epoch has ended. */
+  void discard() {
+    memory.end();
   }
 
   /** {@code region} is as in a {@link TaskName}. */
@@ -90,14 +104,18 @@ final class RunningTasks {
       earlier.join(attempt);
       return;
     }
-    if (!marks.haveRoomFor(name, TaskKeyStamp.dayOfCallingTask(call).isPresent())) {
+    boolean nested = TaskKeyStamp.dayOfCallingTask(call).isPresent();
+    if (!marks.haveRoomFor(name, nested)) {
       attempt.answer(TOO_MANY);
       return;
     }
+    // The runs that take the room may be waiting for a nested one.
+    if (!nested && !haveRoom()) {
+      attempt.refuse(Answer.Cause.OVERLOADED, "this host is running too many tasks; slow down");
+      return;
+    }
     // An answer of doubt would make every later attempt a repeat, which could then never run.
-    if (shard.meta().lostLately()
-        && !call.repeated()
-        && TaskKeyStamp.dayOfCallingTask(call).isPresent()) {
+    if (shard.meta().lostLately() && !call.repeated() && nested) {
       shard.meta().saveClockIfAheadS(ShardClock.SLACK_S);
       attempt.refuse(
           Answer.Cause.TIMED_OUT, "a loss was accepted in the last 15 minutes; try again later");
@@ -142,14 +160,24 @@ final class RunningTasks {
   }
 
   private TaskRun add(TaskName name, CallAttempt attempt, TaskLog log) {
-    TaskRun run =
-        new TaskRun(shard, caller, relays, catalog, attempt, log, end -> remove(name, log, end));
+    RunMemory held =
+        new RunMemory(memory, budget().mostBytes() / 4, attempt.call().arguments().length);
+    Consumer<RunEnding> onEnd =
+        ending -> {
+          held.end();
+          remove(name, log, ending);
+        };
+    TaskRun run = new TaskRun(shard, caller, relays, catalog, attempt, log, held, onEnd);
     runs.put(name, run);
     if (!sweeping) {
       sweeping = true;
       shard.schedule(SWEEP_EVERY_MS, this::sweep);
     }
     return run;
+  }
+
+  private ByteBudget budget() {
+    return shard.host().budgets().taskRuns();
   }
 
   private void remove(TaskName name, TaskLog log, RunEnding ending) {

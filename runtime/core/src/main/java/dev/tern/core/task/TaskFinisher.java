@@ -110,9 +110,12 @@ public final class TaskFinisher implements ResidentTasks {
     marks.following(actor).forEach(it -> marks.delete(it.name()));
   }
 
-  /** Gives back what the marks hold of their host's memory, because the epoch has ended. */
+  /**
+   * Gives back what the marks and runs hold of their host's memory, because the epoch has ended.
+   */
   public void discard() {
     marks.discard();
+    running.discard();
   }
 
   public int stuckCount() {
@@ -202,6 +205,7 @@ public final class TaskFinisher implements ResidentTasks {
 
   private boolean shardIsFit() {
     return shard.loadTrouble() == null
+        && running.haveRoom()
         && shard.witnesses().trusted()
         && !shard.host().cluster().storeTrust().stopped();
   }

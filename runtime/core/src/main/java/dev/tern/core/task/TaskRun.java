@@ -51,6 +51,7 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run, TimeLimits.Run {
   private final ActorType<?> type;
   private final TaskFailures failures;
   private final TaskLog log;
+  private final RunMemory memory;
   private final InDoubtUpdates exposures;
   private final OutcomeReleaser releases;
   private final TaskCalls code;
@@ -74,12 +75,14 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run, TimeLimits.Run {
       Catalog catalog,
       CallAttempt attempt,
       TaskLog log,
+      RunMemory memory,
       Consumer<RunEnding> onEnd) {
     this.shard = shard;
     this.first = attempt;
     this.type = Objects.requireNonNull(catalog.type(attempt.call().actor().type()));
     this.failures = new TaskFailures(shard, attempt);
     this.log = log;
+    this.memory = memory;
     this.exposures = new InDoubtUpdates(log);
     this.releases = new OutcomeReleaser(shard, attempt.call().actor(), exposures);
     this.code =
@@ -253,6 +256,7 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run, TimeLimits.Run {
       return;
     }
     open.add(call);
+    memory.hasOpen(open.all().size());
     nextStep.asked(call);
     if (call.isTimed()) {
       limits.asked(call, replaying);

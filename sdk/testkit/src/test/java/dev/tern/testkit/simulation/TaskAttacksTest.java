@@ -9,6 +9,7 @@ import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Output;
 import dev.tern.api.spi.Request;
 import dev.tern.core.schema.Catalog;
+import dev.tern.core.shard.HostStats;
 import dev.tern.core.task.StuckTask;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.cluster.Wiring;
@@ -290,6 +291,27 @@ final class TaskAttacksTest {
 
     assertThat(notes()).isNotEmpty();
     assertThat(charges).as("of which %d came before the task had ended", atTheEnd).isOne();
+  }
+
+  @Test
+  void aHostRunsNoMoreTasksAtOnceThanItHasMemoryFor() {
+    deploy(
+        """
+        ShopRef patient = ShopRef.of(context.within(Duration.ofSeconds(5)), "far");
+        return java.util.concurrent.CompletableFuture.allOf(java.util.stream.Stream.generate(patient::item)
+            .limit(100).toArray(java.util.concurrent.CompletableFuture<?>[]::new));
+        """);
+    scenario.partition();
+    scenario.world.runForMs(3000);
+    for (int i = 0; i < 300; i++) {
+      scenario.inWest.caller().callOnce(request("ana", "buy"), false, _ -> {});
+      scenario.world.runForMs(1);
+    }
+    assertThat(scenario.cluster.count(HostStats.Event.TASK)).isBetween(100L, 250L);
+
+    scenario.heal();
+    scenario.world.runForMs(10_000);
+    assertThat(buy()).isInstanceOf(Answer.Confirmed.class);
   }
 
   private void assertEndsWith(String notes) {
