@@ -19,6 +19,7 @@ import dev.tern.core.link.ShardMessage.Release;
 import dev.tern.core.schema.Catalog;
 import dev.tern.core.sequencer.Sequencer;
 import dev.tern.core.shard.CallAttempt;
+import dev.tern.core.shard.HostStats;
 import dev.tern.core.shard.PendingWork;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.ShardClock;
@@ -156,7 +157,7 @@ public final class Ownership {
           shard
               .outcomes()
               .release(StoreKeys.memory(it.actor(), shard.host().cluster().region(), it.id()));
-      case Release it -> visit(it.actor(), home -> release(home, from, it));
+      case Release it -> release(from, it);
       case Bequest it -> inherit(from, it);
       case Bequeathed it -> {
         LongConsumer then = bequests.remove(it.ticket());
@@ -322,18 +323,32 @@ public final class Ownership {
     shard.host().chores().add(delivery);
   }
 
+  private void release(int from, Release it) {
+    if (shard.outcomes().awaited().remove(it.actor(), it.id())) {
+      shard.host().stats().add(HostStats.Event.OUTCOME_RELEASED);
+      notePartnerAbroad(from, it);
+    } else {
+      visit(it.actor(), home -> release(home, from, it));
+    }
+  }
+
   private void release(OwnershipRecord home, int from, Release it) {
-    long nowMs = shard.host().regionClock().nowMs();
     if (home.occupied()) {
-      shard.outcomes().release(StoreKeys.outcome(it.actor(), home.location().era(), it.id()));
-      if (from != shard.host().cluster().region() && it.updatedBy() instanceof ActorId other) {
-        new TaskPartner(it.actor(), other, from, nowMs).keepIn(shard, it.actor());
-      }
+      home.release(it.id());
+      notePartnerAbroad(from, it);
     } else if (home.region() != 0 && it.hopsLeft() > 0) {
       shard.send(home.region(), it.forwarded());
       if (from == shard.host().cluster().region() && it.updatedBy() instanceof ActorId other) {
+        long nowMs = shard.host().regionClock().nowMs();
         new TaskPartner(other, it.actor(), home.region(), nowMs).keepIn(shard, it.actor());
       }
+    }
+  }
+
+  private void notePartnerAbroad(int from, Release it) {
+    if (from != shard.host().cluster().region() && it.updatedBy() instanceof ActorId other) {
+      long nowMs = shard.host().regionClock().nowMs();
+      new TaskPartner(it.actor(), other, from, nowMs).keepIn(shard, it.actor());
     }
   }
 

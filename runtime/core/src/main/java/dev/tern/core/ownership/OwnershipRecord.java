@@ -7,6 +7,7 @@ import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
+import dev.tern.core.CallId;
 import dev.tern.core.Check;
 import dev.tern.core.activation.Activation;
 import dev.tern.core.activation.Activations;
@@ -106,6 +107,7 @@ public final class OwnershipRecord extends Activation {
     settle(new Location(ownRegion(), generation));
     long shiftS = shard.clockS() - arrival.clockS();
     resident().readHeader(header, shiftS);
+    resident().arrived(shiftS);
     shard.outcomes().inherit(arrival.memories());
     if (affairs() instanceof ActorEffects affairs) {
       affairs.arrived(shiftS, arrival.memories());
@@ -266,6 +268,10 @@ public final class OwnershipRecord extends Activation {
     if (!(affairs() instanceof ActorEffects affairs && affairs.ring(alarmMs))) {
       post().alarms().clear(id, alarmMs);
     }
+  }
+
+  void release(CallId call) {
+    resident().release(call);
   }
 
   void reviewLeases() {
@@ -464,6 +470,11 @@ public final class OwnershipRecord extends Activation {
     return sequencer() != null
         && !host.budgets().sequencers().halfUsed()
         && !(affairs() instanceof ActorEffects it && it.unfinished());
+  }
+
+  @Override
+  protected long pauseMs(long nowMs) {
+    return patient() && sequencer() instanceof Sequencer it ? it.feed().pauseMs(nowMs) : 0;
   }
 
   @Override
