@@ -1,7 +1,6 @@
 package dev.tern.store.raft.table;
 
 import dev.tern.api.View;
-import dev.tern.api.spi.Input;
 import dev.tern.core.Check;
 import dev.tern.core.store.Commit.Operation;
 import dev.tern.core.store.Store;
@@ -31,8 +30,9 @@ import org.rocksdb.RocksDBException;
  * and a background thread folds it into RocksDB as one sorted run while a new one fills. A crash
  * loses both, and the log is replayed from the index that the last fold stored.
  *
- * <p>A writer waits only if the new overlay fills before the frozen one is folded. It sees its own
- * writes at once. A fold that fails leaves its overlay frozen, and the next to need it tries again.
+ * <p>A writer waits only if the overlays together fill their memory before a fold ends. It sees its
+ * own writes at once. A fold that fails leaves its overlay frozen, and the next to need it tries
+ * again.
  *
  * <p>A view freezes the overlay early, behind any that is being folded, and is ready after its
  * fold.
@@ -53,11 +53,10 @@ public final class BufferedTables implements Tables {
       return value;
     }
 
-    /** What has been written since the overlay that is being folded. */
-    long waitingBytes() {
+    long bytes() {
       long bytes = open.bytes();
-      for (int i = 0; i < frozen.size() - 1; i++) {
-        bytes += frozen.get(i).rows.bytes();
+      for (Frozen each : frozen) {
+        bytes += each.rows.bytes();
       }
       return bytes;
     }
@@ -85,18 +84,22 @@ public final class BufferedTables implements Tables {
   private static final byte[] LOWEST_KEY = new byte[0];
   private static final long UNUSED_MEMTABLE_BYTES = 1 << 20;
 
-  /** A fold takes half the time that its overlay took to fill, but goes no slower than 8 MB/s. */
+  /**
+   * A fold takes a third of the time that its overlay took to fill, but goes no slower than 8 MB/s.
+   */
   private static final long FOLD_NANOS_A_BYTE = 125;
 
-  private static final int KEYS_A_STEP = 256;
+  /** One shard may have all of an overlay, and its places are integers. */
+  private static final long MOST_OVERLAY_BYTES = 1L << 30;
+
+  private static final int KEYS_A_STEP = 2048;
 
   private final RocksDatabase database;
   private final AppliedState progress;
+  private final long memoryBytes;
   private final long overlayBytes;
   private final KeyFamilyIndex.Demand demand = new KeyFamilyIndex.Demand();
   private final SlabPool slabs = new SlabPool();
-
-  private final MemtablePrefetch prefetch = new MemtablePrefetch(new Memtable(slabs));
 
   /** Held for an entry, so that overlays are frozen between entries. */
   private final Lock writing = new ReentrantLock();
@@ -129,9 +132,11 @@ public final class BufferedTables implements Tables {
       throws IOException {
     database = new RocksDatabase(folder, cache, UNUSED_MEMTABLE_BYTES, compaction, true);
     // A little different on each replica, so that they do not all fold at the same entry.
-    overlayBytes = (long) (memoryBytes * ThreadLocalRandom.current().nextDouble(0.4, 0.5));
+    double share = ThreadLocalRandom.current().nextDouble(0.6, 0.67);
+    overlayBytes = Math.min((long) (memoryBytes * share), MOST_OVERLAY_BYTES);
+    this.memoryBytes = memoryBytes;
     Arrays.setAll(shardLocks, shard -> new ReentrantLock());
-    layers = new Layers(new Memtable(slabs), List.of(), database.pin(), KeyFamilyIndex.NONE);
+    layers = new Layers(newOverlay(), List.of(), database.pin(), KeyFamilyIndex.NONE);
     try {
       progress = new AppliedState(database);
     } catch (IOException e) {
@@ -150,12 +155,12 @@ public final class BufferedTables implements Tables {
     writing.lock();
     try {
       requireWholeEntries();
-      long waitingBytes = layers.waitingBytes();
-      if (waitingBytes >= overlayBytes) {
+      long heldBytes = layers.bytes();
+      if (layers.open().bytes() >= overlayBytes || heldBytes >= memoryBytes) {
         retryFailedFold();
         awaitFold();
         freeze(null);
-      } else if (waitingBytes >= overlayBytes * 2 / 3 && !foldUrgent) {
+      } else if (heldBytes >= memoryBytes * 15 / 16 && !foldUrgent) {
         foldUrgent = true;
       }
       OverlayWriter writer = new OverlayWriter(layers.open());
@@ -389,14 +394,18 @@ public final class BufferedTables implements Tables {
     long filledInNanos = System.nanoTime() - openedNanos;
     openedNanos += filledInNanos;
     Memtable rows = layers.open();
-    long spanNanos = Math.min(filledInNanos / 2, rows.bytes() * FOLD_NANOS_A_BYTE);
+    long spanNanos = Math.min(filledInNanos / 3, rows.bytes() * FOLD_NANOS_A_BYTE);
     Frozen newest = new Frozen(rows, progress.rows(), spanNanos, view);
     synchronized (this) {
       List<Frozen> frozen = Stream.concat(Stream.of(newest), layers.frozen().stream()).toList();
-      layers = new Layers(new Memtable(slabs), frozen, layers.base(), layers.census());
+      layers = new Layers(newOverlay(), frozen, layers.base(), layers.census());
     }
     foldUrgent = false;
     startFold();
+  }
+
+  private Memtable newOverlay() {
+    return new Memtable(slabs, this::surelyNotBeneath, overlayBytes / 2);
   }
 
   private void startFold() {
@@ -453,18 +462,20 @@ public final class BufferedTables implements Tables {
   private void writeRun(
       Memtable frozen, List<Entry> progressRows, RocksDatabase.Rows rows, WriteThrottle trickle)
       throws RocksDBException {
-    long keys = frozen.keyCount();
-    long written = 0;
+    double shareDone = 0;
     for (int part = 0; part < RocksDatabase.PARTS; part++) {
       for (int shard = part; shard < AppliedState.SHARDS; shard += RocksDatabase.PARTS) {
-        prefetch.touched = frozen.prefetch(shard);
-        for (byte[] key : frozen.keys(shard, LOWEST_KEY, null)) {
-          if (++written % KEYS_A_STEP == 0) {
-            trickle.reach((double) written / keys);
+        frozen.of(shard).prefetch();
+        List<byte[]> keys = frozen.keys(shard, LOWEST_KEY, null);
+        double share = (double) frozen.of(shard).bytes() / (double) Math.max(1, frozen.rowBytes());
+        for (int i = 0; i < keys.size(); i++) {
+          if (i % KEYS_A_STEP == 0) {
+            trickle.reach(shareDone + share * i / keys.size());
           }
-          KeyChange change = Objects.requireNonNull(frozen.get(shard, key));
-          rows.add(change.operation(), RocksDatabase.rowKey(shard, key), change.value());
+          KeyChange change = Objects.requireNonNull(frozen.get(shard, keys.get(i)));
+          rows.add(change.operation(), RocksDatabase.rowKey(shard, keys.get(i)), change.value());
         }
+        shareDone += share;
       }
     }
     for (Entry row : progressRows) {
@@ -472,25 +483,27 @@ public final class BufferedTables implements Tables {
     }
   }
 
-  /**
-   * For the writer, which must not wait here: a reader may be waiting for the shard that it holds.
-   */
-  private boolean surelyNotBeneath(int shard, byte[] key) {
+  /** Its caller holds a shard, and must not wait here: a reader may be waiting for that shard. */
+  private boolean surelyNotBeneath(Memtable above, int shard, byte[] key, boolean likely) {
     if (!reading.readLock().tryLock()) {
       return false;
     }
     try {
-      byte[] row = RocksDatabase.rowKey(shard, key);
-      for (Frozen frozen : layers.frozen()) {
-        if (frozen.rows.holds(shard, key)) {
+      Layers seen = layers;
+      for (Frozen older : seen.frozen().reversed()) {
+        if (older.rows == above) {
+          break;
+        }
+        if (older.rows.of(shard).holds(key)) {
           return false;
         }
       }
-      if (layers.census().covers(row)) {
-        return !layers.census().holds(row);
+      byte[] row = RocksDatabase.rowKey(shard, key);
+      if (seen.census().covers(row)) {
+        return !seen.census().holds(row);
       }
       demand.add(row);
-      return !database.mayHold(row);
+      return likely && !database.mayHold(row);
     } finally {
       reading.readLock().unlock();
     }
@@ -504,11 +517,6 @@ public final class BufferedTables implements Tables {
 
     OverlayWriter(Memtable overlay) {
       this.overlay = overlay;
-    }
-
-    @Override
-    public void prefetch(Input commit) {
-      prefetch.prefetch(overlay, commit);
     }
 
     @Override
@@ -534,14 +542,6 @@ public final class BufferedTables implements Tables {
     @Override
     public void write(
         Operation operation, byte[] bytes, int keyAt, int keyLength, int valueAt, int valueLength) {
-      if (operation == Operation.DELETE) {
-        // A key that comes and goes between two folds leaves no tombstone for scans to step over.
-        byte[] key = Arrays.copyOfRange(bytes, keyAt, keyAt + keyLength);
-        if (surelyNotBeneath(shard, key)) {
-          overlay.forget(shard, key);
-          return;
-        }
-      }
       overlay.write(shard, operation, bytes, keyAt, keyLength, valueAt, valueLength);
     }
 

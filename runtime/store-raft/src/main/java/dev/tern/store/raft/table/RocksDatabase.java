@@ -8,14 +8,18 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import java.util.Properties;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Checkpoint;
+import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.CompactionPriority;
 import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.IngestExternalFileOptions;
@@ -73,22 +77,21 @@ final class RocksDatabase implements AutoCloseable {
 
   private static final int TIERS = 8;
 
-  /**
-   * Merging costs more CPU for a byte than all else that the store does with it. So runs wait for
-   * as long as they take no more than half the disk, and are few enough for a read to look through.
-   */
-  private static final int UNMERGED_PARTS = 2;
-
-  private static final int FEWEST_RUNS = 6;
-  private static final int MOST_RUNS = 16;
   private static final int BLOCK_BYTES = 8 << 10;
 
-  private static final long MERGE_BYTES_A_SECOND = 4 << 20;
-  private static final long FIRST_LEVEL_BYTES = 4L << 30;
+  /**
+   * Less data than this is merged into one level. A part's runs are then more than a level above
+   * that could hold, and would only be written once more on their way through it.
+   */
+  private static final long FIRST_LEVEL_BYTES = 32L << 30;
+
+  private static final int SECOND_MERGE_AFTER_S = 86_400;
   private static final int LEVEL_MULTIPLIER = 8;
   private static final long MERGED_FILE_BYTES = 32 << 20;
-  private static final int MERGED_A_FOLDED_BYTE = 5;
   private static final long MERGE_REFILL_MICROS = 20_000;
+
+  /** Someone waits for an erasure, so merges go this much faster during one. */
+  private static final int ERASURE_PACE = 4;
 
   /** Trickling files out keeps their final fsync from holding up the log's. */
   static final long BYTES_PER_SYNC = 1 << 20;
@@ -97,7 +100,8 @@ final class RocksDatabase implements AutoCloseable {
   private final BloomFilter filter = new BloomFilter(10);
   private final StringAppendOperator append = new StringAppendOperator("");
   private final WriteOptions unlogged = new WriteOptions().setDisableWAL(true);
-  private final RateLimiter merging = new RateLimiter(MERGE_BYTES_A_SECOND, MERGE_REFILL_MICROS);
+  private final RateLimiter merging =
+      new RateLimiter(MergePlan.LEAST_BYTES_A_SECOND, MERGE_REFILL_MICROS);
   private final View latest = new View(null);
   private final SstPartitionerFactory partitioner = new SstPartitionerFixedPrefixFactory(1);
   private final CompactRangeOptions compacting =
@@ -109,6 +113,8 @@ final class RocksDatabase implements AutoCloseable {
   private final RocksDB rocks;
   private volatile long dataBytes;
   private int unmergedFiles;
+  private long mergeBytesASecond = MergePlan.LEAST_BYTES_A_SECOND;
+  private int erasures;
   private long lastFoldNanos = System.nanoTime();
 
   RocksDatabase(
@@ -116,7 +122,7 @@ final class RocksDatabase implements AutoCloseable {
       throws IOException {
     this.folder = folder;
     byParts = folded && compaction == Compaction.LEVELED;
-    unmergedFiles = byParts ? MOST_RUNS * PARTS : TIERS;
+    unmergedFiles = byParts ? MergePlan.MOST_RUNS * PARTS : TIERS;
     options = options(cache, memtableBytes);
     if (byParts) {
       // The part with the oldest file has the most runs. So the parts come to take turns.
@@ -148,7 +154,7 @@ final class RocksDatabase implements AutoCloseable {
             .setFilterPolicy(filter)
             .setIndexType(IndexType.kTwoLevelIndexSearch)
             .setCacheIndexAndFilterBlocksWithHighPriority(true);
-    return new Options()
+    return withoutSecondMerges()
         .setCreateIfMissing(true)
         .setTableFormatConfig(format)
         .useFixedLengthPrefixExtractor(KIND_BYTES)
@@ -171,6 +177,20 @@ final class RocksDatabase implements AutoCloseable {
         .setStatsPersistPeriodSec(0)
         .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
         .setKeepLogFileNum(2);
+  }
+
+  /**
+   * A merge begins while readers still have the view from before the last fold. Once they let go of
+   * it, RocksDB would write all that the merge wrote again, for what that view may have kept. The
+   * next merge does that anyway. Java has no setter for this.
+   */
+  private static Options withoutSecondMerges() {
+    Properties delay = new Properties();
+    delay.setProperty("bottommost_file_compaction_delay", String.valueOf(SECOND_MERGE_AFTER_S));
+    try (DBOptions database = new DBOptions();
+        ColumnFamilyOptions rows = ColumnFamilyOptions.getColumnFamilyOptionsFromProps(delay)) {
+      return new Options(database, Objects.requireNonNull(rows));
+    }
   }
 
   static byte[] rowKey(int shard, byte[] key) {
@@ -284,26 +304,30 @@ final class RocksDatabase implements AutoCloseable {
   /** Sets when to merge and how fast, from the fold that has just been added. */
   private void steerMerging(long foldedBytes, int foldedFiles) throws RocksDBException {
     dataBytes = rocks.getLongProperty("rocksdb.live-sst-files-size");
-    if (byParts) {
-      int runs = Math.clamp(dataBytes / UNMERGED_PARTS / foldedBytes, FEWEST_RUNS, MOST_RUNS);
-      if (runs * foldedFiles != unmergedFiles) {
-        unmergedFiles = runs * foldedFiles;
-        rocks.setOptions(
-            MutableColumnFamilyOptions.builder()
-                .setLevel0FileNumCompactionTrigger(unmergedFiles)
-                .build());
-      }
+    long nowNanos = System.nanoTime();
+    MergePlan.Fold fold =
+        new MergePlan.Fold(foldedBytes, foldedFiles, (nowNanos - lastFoldNanos) / 1_000_000);
+    lastFoldNanos = nowNanos;
+    MergePlan.Backlog backlog =
+        new MergePlan.Backlog(
+            dataBytes,
+            Long.parseLong(rocks.getProperty("rocksdb.num-files-at-level0")),
+            rocks.getLongProperty("rocksdb.estimate-pending-compaction-bytes"));
+    MergePlan plan =
+        byParts ? MergePlan.byParts(fold, backlog) : MergePlan.inTiers(TIERS, fold, backlog);
+    if (plan.unmergedFiles() != unmergedFiles) {
+      unmergedFiles = plan.unmergedFiles();
+      rocks.setOptions(
+          MutableColumnFamilyOptions.builder()
+              .setLevel0FileNumCompactionTrigger(unmergedFiles)
+              .build());
     }
-    // A few times as fast as runs arrive, and twice as fast for each step that it falls behind.
-    long files = Long.parseLong(rocks.getProperty("rocksdb.num-files-at-level0"));
-    long owedBytes = rocks.getLongProperty("rocksdb.estimate-pending-compaction-bytes");
-    long stepsBehind =
-        Math.max((files - unmergedFiles) / foldedFiles - 1, owedBytes / (4 * FIRST_LEVEL_BYTES));
-    long sinceMs = Math.max(1, (System.nanoTime() - lastFoldNanos) / 1_000_000);
-    lastFoldNanos = System.nanoTime();
-    long usual =
-        Math.max(MERGE_BYTES_A_SECOND, MERGED_A_FOLDED_BYTE * foldedBytes * 1000 / sinceMs);
-    merging.setBytesPerSecond(usual << Math.clamp(stepsBehind, 0, 6));
+    changePace(() -> mergeBytesASecond = plan.bytesASecond());
+  }
+
+  private synchronized void changePace(Runnable change) {
+    change.run();
+    merging.setBytesPerSecond(mergeBytesASecond * (erasures > 0 ? ERASURE_PACE : 1));
   }
 
   /** As of the last run that was added since it opened, or 0. */
@@ -318,6 +342,7 @@ final class RocksDatabase implements AutoCloseable {
   }
 
   void compact(int shard) throws IOException {
+    changePace(() -> erasures++);
     try {
       rocks.compactRange(
           rocks.getDefaultColumnFamily(),
@@ -326,6 +351,8 @@ final class RocksDatabase implements AutoCloseable {
           compacting);
     } catch (RocksDBException e) {
       throw failure(e);
+    } finally {
+      changePace(() -> erasures--);
     }
   }
 
