@@ -47,14 +47,17 @@ public record StoreConfig(
       throw new BadConfig("store.directory is empty; list the directory's first members");
     }
     int thirdOfHeapMib = Math.clamp((Runtime.getRuntime().maxMemory() / 3) >> 20, 128, 768);
+    int memoryMib = settings.number("store.memory_mib", thirdOfHeapMib, 32, 1 << 24);
+    // Each snapshot forces a fold, and larger folds are merged less. See journal/bytes-at-home.md.
+    int snapshotLogMib = Math.clamp(memoryMib / 3, 256, 512);
     return new StoreConfig(
         founders,
         settings.list("store.seeds", List.of(), seed -> ValueParsers.addressIn(region, seed)),
         settings.number("store.groups", 1, 1, Limits.SHARDS),
         directory,
-        (long) settings.number("store.memory_mib", thirdOfHeapMib, 32, 1 << 24) << 20,
+        (long) memoryMib << 20,
         settings.number("store.replace_after_s", 300, 1, 31_536_000) * 1000L,
-        (long) settings.number("store.snapshot_log_mib", 256, 1, 1 << 20) << 20,
+        (long) settings.number("store.snapshot_log_mib", snapshotLogMib, 1, 1 << 20) << 20,
         // "direct" spares a restart the replay of up to a snapshot's worth of log; that gain was
         // not measured. Off, since it served 57,000 to 74,000 calls a CPU-second against 87,000 to
         // 112,000. Turn it on only if restarts must be short and CPU is plentiful. See

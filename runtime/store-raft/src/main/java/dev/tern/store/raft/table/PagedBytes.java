@@ -93,12 +93,12 @@ final class PagedBytes {
   /** Brings some into the processor's cache. The result means nothing. */
   int prefetch(int place, int length) {
     int sum = 0;
-    for (int number = place / PAGE_BYTES;
-        number < Math.ceilDiv(place + length, PAGE_BYTES);
-        number++) {
-      MemorySegment slab = slab(pages[number]);
-      long start = offset(pages[number], 0);
-      for (int at = 0; at < PAGE_BYTES; at += CACHE_LINE_BYTES) {
+    for (int from = place, end = place + length; from < end; from += leftInPage(from)) {
+      int page = pages[from / PAGE_BYTES];
+      MemorySegment slab = slab(page);
+      long start = offset(page, from);
+      int count = Math.min(end - from, leftInPage(from));
+      for (int at = 0; at < count; at += CACHE_LINE_BYTES) {
         sum += slab.get(JAVA_BYTE, start + at);
       }
     }
