@@ -114,6 +114,7 @@ public record RegionRules(int group, int groups) implements GroupRules {
       throws IOException {
     Application application =
         new Application(leastEpoch, tables, writer, StagedValues.readFor(commit, tables));
+    writer.prefetch(commit);
     Commit.accept(commit, application);
     return writeStale(application.stale, new Output(16).writeBoolean(application.tooEarly));
   }

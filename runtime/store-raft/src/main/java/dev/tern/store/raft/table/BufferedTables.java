@@ -1,6 +1,7 @@
 package dev.tern.store.raft.table;
 
 import dev.tern.api.View;
+import dev.tern.api.spi.Input;
 import dev.tern.core.Check;
 import dev.tern.core.store.Commit.Operation;
 import dev.tern.core.store.Store;
@@ -89,10 +90,7 @@ public final class BufferedTables implements Tables {
    */
   private static final long FOLD_NANOS_A_BYTE = 125;
 
-  /** One shard may have all of an overlay, and its places are integers. */
-  private static final long MOST_OVERLAY_BYTES = 1L << 30;
-
-  private static final int KEYS_A_STEP = 2048;
+  private static final int KEYS_A_STEP = 256;
 
   private final RocksDatabase database;
   private final AppliedState progress;
@@ -100,6 +98,8 @@ public final class BufferedTables implements Tables {
   private final long overlayBytes;
   private final KeyFamilyIndex.Demand demand = new KeyFamilyIndex.Demand();
   private final SlabPool slabs = new SlabPool();
+
+  private final MemtablePrefetch prefetch = new MemtablePrefetch(new Memtable(slabs));
 
   /** Held for an entry, so that overlays are frozen between entries. */
   private final Lock writing = new ReentrantLock();
@@ -132,11 +132,10 @@ public final class BufferedTables implements Tables {
       throws IOException {
     database = new RocksDatabase(folder, cache, UNUSED_MEMTABLE_BYTES, compaction, true);
     // A little different on each replica, so that they do not all fold at the same entry.
-    double share = ThreadLocalRandom.current().nextDouble(0.6, 0.67);
-    overlayBytes = Math.min((long) (memoryBytes * share), MOST_OVERLAY_BYTES);
+    overlayBytes = (long) (memoryBytes * ThreadLocalRandom.current().nextDouble(0.6, 0.67));
     this.memoryBytes = memoryBytes;
     Arrays.setAll(shardLocks, shard -> new ReentrantLock());
-    layers = new Layers(newOverlay(), List.of(), database.pin(), KeyFamilyIndex.NONE);
+    layers = new Layers(new Memtable(slabs), List.of(), database.pin(), KeyFamilyIndex.NONE);
     try {
       progress = new AppliedState(database);
     } catch (IOException e) {
@@ -398,14 +397,10 @@ public final class BufferedTables implements Tables {
     Frozen newest = new Frozen(rows, progress.rows(), spanNanos, view);
     synchronized (this) {
       List<Frozen> frozen = Stream.concat(Stream.of(newest), layers.frozen().stream()).toList();
-      layers = new Layers(newOverlay(), frozen, layers.base(), layers.census());
+      layers = new Layers(new Memtable(slabs), frozen, layers.base(), layers.census());
     }
     foldUrgent = false;
     startFold();
-  }
-
-  private Memtable newOverlay() {
-    return new Memtable(slabs, this::surelyNotBeneath, overlayBytes / 2);
   }
 
   private void startFold() {
@@ -462,20 +457,18 @@ public final class BufferedTables implements Tables {
   private void writeRun(
       Memtable frozen, List<Entry> progressRows, RocksDatabase.Rows rows, WriteThrottle trickle)
       throws RocksDBException {
-    double shareDone = 0;
+    long keys = frozen.keyCount();
+    long written = 0;
     for (int part = 0; part < RocksDatabase.PARTS; part++) {
       for (int shard = part; shard < AppliedState.SHARDS; shard += RocksDatabase.PARTS) {
-        frozen.of(shard).prefetch();
-        List<byte[]> keys = frozen.keys(shard, LOWEST_KEY, null);
-        double share = (double) frozen.of(shard).bytes() / (double) Math.max(1, frozen.rowBytes());
-        for (int i = 0; i < keys.size(); i++) {
-          if (i % KEYS_A_STEP == 0) {
-            trickle.reach(shareDone + share * i / keys.size());
+        prefetch.touched = frozen.prefetch(shard);
+        for (byte[] key : frozen.keys(shard, LOWEST_KEY, null)) {
+          if (++written % KEYS_A_STEP == 0) {
+            trickle.reach((double) written / keys);
           }
-          KeyChange change = Objects.requireNonNull(frozen.get(shard, keys.get(i)));
-          rows.add(change.operation(), RocksDatabase.rowKey(shard, keys.get(i)), change.value());
+          KeyChange change = Objects.requireNonNull(frozen.get(shard, key));
+          rows.add(change.operation(), RocksDatabase.rowKey(shard, key), change.value());
         }
-        shareDone += share;
       }
     }
     for (Entry row : progressRows) {
@@ -483,27 +476,26 @@ public final class BufferedTables implements Tables {
     }
   }
 
-  /** Its caller holds a shard, and must not wait here: a reader may be waiting for that shard. */
-  private boolean surelyNotBeneath(Memtable above, int shard, byte[] key, boolean likely) {
+  /**
+   * For the writer, which must not wait here: a reader may be waiting for the shard that it holds.
+   */
+  private boolean surelyNotBeneath(int shard, byte[] key) {
     if (!reading.readLock().tryLock()) {
       return false;
     }
     try {
-      Layers seen = layers;
-      for (Frozen older : seen.frozen().reversed()) {
-        if (older.rows == above) {
-          break;
-        }
-        if (older.rows.of(shard).holds(key)) {
+      byte[] row = RocksDatabase.rowKey(shard, key);
+      for (Frozen frozen : layers.frozen()) {
+        if (frozen.rows.holds(shard, key)) {
           return false;
         }
       }
-      byte[] row = RocksDatabase.rowKey(shard, key);
-      if (seen.census().covers(row)) {
-        return !seen.census().holds(row);
+      if (layers.census().covers(row)) {
+        return !layers.census().holds(row);
       }
       demand.add(row);
-      return likely && !database.mayHold(row);
+      // A key that was not written lately is nearly always there, and asking is costly.
+      return layers.open().holds(shard, key) && !database.mayHold(row);
     } finally {
       reading.readLock().unlock();
     }
@@ -517,6 +509,11 @@ public final class BufferedTables implements Tables {
 
     OverlayWriter(Memtable overlay) {
       this.overlay = overlay;
+    }
+
+    @Override
+    public void prefetch(Input commit) {
+      prefetch.prefetch(overlay, commit);
     }
 
     @Override
@@ -542,6 +539,14 @@ public final class BufferedTables implements Tables {
     @Override
     public void write(
         Operation operation, byte[] bytes, int keyAt, int keyLength, int valueAt, int valueLength) {
+      if (operation == Operation.DELETE) {
+        // A key that comes and goes between two folds leaves no tombstone for scans to step over.
+        byte[] key = Arrays.copyOfRange(bytes, keyAt, keyAt + keyLength);
+        if (surelyNotBeneath(shard, key)) {
+          overlay.forget(shard, key);
+          return;
+        }
+      }
       overlay.write(shard, operation, bytes, keyAt, keyLength, valueAt, valueLength);
     }
 

@@ -1,51 +1,53 @@
 package dev.tern.store.raft.table;
 
 import dev.tern.core.store.Commit.Operation;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
-import java.util.Objects;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Recent writes, which readers see as one {@link KeyChange} a key. They lie outside the heap, so
- * the garbage collector sees a few arrays for each shard however many there are.
+ * Recent writes, reduced to one {@link KeyChange} a key. Each shard has a hash table of plain
+ * integers, and each key a chain outside the heap that holds it and its value, so the garbage
+ * collector sees one array a shard however many keys there are.
  *
  * <p>One thread writes. Others may read any shard that it is not writing.
  */
 final class Memtable {
-  /** What was written before a memtable. */
-  interface Beneath {
-    /** As {@link ShardWrites.Beneath}. It must wait for no reader. */
-    boolean surelyLacks(Memtable above, int shard, byte[] key, boolean likely);
-  }
+  // A slot is six integers.
+  private static final int HASH = 0;
+  private static final int KEY_LENGTH_AND_OPERATION = 1;
+  private static final int HEAD = 2;
+  private static final int LAST = 3;
+  private static final int SIZE = 4;
+  private static final int KEY_PREFIX = 5;
+  private static final int STRIDE = 6;
 
-  /** To pack more would hold the writer up for too long. */
-  private static final int MOST_PACKED_KEYS = 32_768;
+  /** No key has this hash. */
+  private static final int VACANT = 0;
 
-  private static final int MOST_PACKED_BYTES = 16 << 20;
+  private static final int FIRST_SLOTS = 16;
+  private static final int OPERATION_BITS = 2;
+  private static final Operation[] OPERATIONS = Operation.values();
+  private static final VarHandle LONG =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
-  private final ShardWrites[] shards = new ShardWrites[AppliedState.SHARDS];
-  private final PagedBytes.Pages pages;
-  private final byte[] scratch = new byte[ShardWrites.HEADER_BYTES];
-  private final AtomicLong indexBytes = new AtomicLong();
-  private final Beneath beneath;
-  private final long shardBytes;
+  private final int[][] tables = new int[AppliedState.SHARDS][];
+  private final int[] keyCounts = new int[AppliedState.SHARDS];
+  private final OffHeapChains chains;
 
-  /** Those that could not be packed. */
-  private final BitSet dense = new BitSet();
+  /** Callers choose keys, and must not be able to choose ones that collide. */
+  private final long seed = new SplittableRandom().nextLong();
 
-  private long rowBytes;
+  private long tableBytes;
 
-  /**
-   * @param shardBytes a shard that has more is packed, if most of its rows have been replaced
-   */
-  Memtable(SlabPool slabs, Beneath beneath, long shardBytes) {
-    this.pages = new PagedBytes.Pages(slabs);
-    this.beneath = beneath;
-    this.shardBytes = shardBytes;
-    Arrays.setAll(shards, this::blank);
+  Memtable(SlabPool slabs) {
+    chains = new OffHeapChains(slabs);
+    Arrays.fill(tables, new int[STRIDE]);
   }
 
   void write(
@@ -56,71 +58,202 @@ final class Memtable {
       int keyLength,
       int valueAt,
       int length) {
-    int kept = operation == Operation.DELETE ? 0 : length;
-    shards[shard].write(scratch, operation, bytes, keyAt, keyLength, bytes, valueAt, kept);
-    rowBytes += ShardWrites.HEADER_BYTES + keyLength + kept;
-    if (shards[shard].bytes() > shardBytes && !dense.get(shard)) {
-      pack(shard);
+    if ((keyCounts[shard] + 1) * 4L * STRIDE > tables[shard].length * 3L) {
+      grow(shard);
     }
+    int[] table = tables[shard];
+    int hash = hash(bytes, keyAt, keyLength);
+    int slot = find(table, hash, bytes, keyAt, keyLength);
+    Operation net = operation;
+    if (table[slot + HASH] == VACANT) {
+      keyCounts[shard]++;
+      table[slot + HASH] = hash;
+      table[slot + KEY_PREFIX] = prefix(bytes, keyAt, keyLength);
+      table[slot + HEAD] = chains.start();
+      table[slot + LAST] = chains.write(table[slot + HEAD], 0, bytes, keyAt, keyLength);
+      table[slot + SIZE] = keyLength;
+    } else if (operation == Operation.APPEND && operation(table, slot) != Operation.APPEND) {
+      net = Operation.PUT;
+    }
+    table[slot + KEY_LENGTH_AND_OPERATION] = keyLength << OPERATION_BITS | net.ordinal();
+
+    boolean appends = operation == Operation.APPEND;
+    int kept = appends ? table[slot + SIZE] : keyLength;
+    int lastKept = appends ? table[slot + LAST] : chains.lastOf(table[slot + HEAD], keyLength);
+    int added = operation == Operation.DELETE ? 0 : length;
+    int last = chains.write(lastKept, kept, bytes, valueAt, added);
+    chains.cut(last, table[slot + LAST]);
+    table[slot + LAST] = last;
+    table[slot + SIZE] = kept + added;
   }
 
-  /** Otherwise one busy actor would cause many small folds, and those cause merges. */
-  private void pack(int shard) {
-    ShardWrites loose = shards[shard];
-    if (!loose.shrinksTo(MOST_PACKED_KEYS, Math.min(shardBytes / 2, MOST_PACKED_BYTES))) {
-      dense.set(shard);
+  /** Reads the slots and chains that keys with these hashes have. The result means nothing. */
+  int prefetch(int[] shards, int[] hashes, int count) {
+    int sum = 0;
+    for (int i = 0; i < count; i++) {
+      int[] table = tables[shards[i]];
+      sum += table[home(table, hashes[i]) + KEY_PREFIX] + table[home(table, hashes[i]) + HASH];
+    }
+    for (int i = 0; i < count; i++) {
+      int[] table = tables[shards[i]];
+      int slot = home(table, hashes[i]);
+      while (table[slot + HASH] != VACANT && table[slot + HASH] != hashes[i]) {
+        slot = after(table, slot);
+      }
+      sum += prefetch(table, slot);
+    }
+    return sum;
+  }
+
+  /** The same, for all the keys of a shard. */
+  int prefetch(int shard) {
+    int sum = 0;
+    for (int slot = 0; slot < tables[shard].length; slot += STRIDE) {
+      sum += prefetch(tables[shard], slot);
+    }
+    return sum;
+  }
+
+  private int prefetch(int[] table, int slot) {
+    return table[slot + HASH] == VACANT
+        ? 0
+        : chains.prefetch(table[slot + HEAD]) + chains.prefetch(table[slot + LAST]);
+  }
+
+  /** Drops a key's change, as if it had never been written. */
+  void forget(int shard, byte[] key) {
+    int[] table = tables[shard];
+    int gap = find(table, hash(key, 0, key.length), key, 0, key.length);
+    if (table[gap + HASH] == VACANT) {
       return;
     }
-    ShardWrites packed = blank(shard);
-    for (byte[] key : loose.keys(new byte[0], null)) {
-      KeyChange change = Objects.requireNonNull(loose.get(key));
-      packed.write(
-          scratch,
-          change.operation(),
-          key,
-          0,
-          key.length,
-          change.value(),
-          0,
-          change.value().length);
+    chains.free(table[gap + HEAD], table[gap + LAST]);
+    keyCounts[shard]--;
+    // Later keys that probed past this slot move back, or they could no longer be found.
+    for (int slot = after(table, gap); table[slot + HASH] != VACANT; slot = after(table, slot)) {
+      int fromHome = Math.floorMod(slot - home(table, table[slot + HASH]), table.length);
+      if (fromHome >= Math.floorMod(slot - gap, table.length)) {
+        System.arraycopy(table, slot, table, gap, STRIDE);
+        gap = slot;
+      }
     }
-    shards[shard] = packed;
-    rowBytes += packed.bytes() - loose.bytes();
-    loose.free();
+    table[gap + HASH] = VACANT;
   }
 
-  private ShardWrites blank(int shard) {
-    return new ShardWrites(
-        new PagedBytes(pages),
-        (key, likely) -> beneath.surelyLacks(this, shard, key, likely),
-        indexBytes::addAndGet);
-  }
-
-  ShardWrites of(int shard) {
-    return shards[shard];
+  boolean holds(int shard, byte[] key) {
+    int[] table = tables[shard];
+    return table[find(table, hash(key, 0, key.length), key, 0, key.length) + HASH] != VACANT;
   }
 
   @Nullable KeyChange get(int shard, byte[] key) {
-    return shards[shard].get(key);
+    int[] table = tables[shard];
+    int slot = find(table, hash(key, 0, key.length), key, 0, key.length);
+    if (table[slot + HASH] == VACANT) {
+      return null;
+    }
+    byte[] value = chains.read(table[slot + HEAD], key.length, table[slot + SIZE] - key.length);
+    return new KeyChange(operation(table, slot), value);
   }
 
   /** A shard's changed keys in order, from {@code from} and below {@code to} if that is given. */
   List<byte[]> keys(int shard, byte[] from, byte @Nullable [] to) {
-    List<byte[]> keys = shards[shard].keys(from, to);
+    int[] table = tables[shard];
+    int lowest = prefix(from, 0, from.length);
+    int highest = to == null ? Integer.MAX_VALUE : prefix(to, 0, to.length);
+    List<byte[]> keys = new ArrayList<>();
+    for (int slot = 0; slot < table.length; slot += STRIDE) {
+      int prefix = table[slot + KEY_PREFIX];
+      if (table[slot + HASH] != VACANT && prefix >= lowest && prefix <= highest) {
+        byte[] key = chains.read(table[slot + HEAD], 0, keyLength(table, slot));
+        if (Arrays.compareUnsigned(key, from) >= 0
+            && (to == null || Arrays.compareUnsigned(key, to) < 0)) {
+          keys.add(key);
+        }
+      }
+    }
     keys.sort(Arrays::compareUnsigned);
     return keys;
   }
 
-  long rowBytes() {
-    return rowBytes;
+  long keyCount() {
+    return Arrays.stream(keyCounts).asLongStream().sum();
   }
 
-  /** But for the unused end of each shard's last page. */
   long bytes() {
-    return rowBytes + indexBytes.get();
+    return chains.bytes() + tableBytes;
   }
 
   void release() {
-    pages.release();
+    chains.release();
+  }
+
+  /** The key's slot, or the vacant one where it belongs. */
+  private int find(int[] table, int hash, byte[] bytes, int keyAt, int keyLength) {
+    int slot = home(table, hash);
+    while (table[slot + HASH] != VACANT
+        && !(table[slot + HASH] == hash
+            && keyLength(table, slot) == keyLength
+            && chains.startsWith(table[slot + HEAD], bytes, keyAt, keyLength))) {
+      slot = after(table, slot);
+    }
+    return slot;
+  }
+
+  private void grow(int shard) {
+    int[] old = tables[shard];
+    int[] table = new int[Math.max(FIRST_SLOTS * STRIDE, old.length * 2)];
+    for (int from = 0; from < old.length; from += STRIDE) {
+      if (old[from + HASH] != VACANT) {
+        int slot = home(table, old[from + HASH]);
+        while (table[slot + HASH] != VACANT) {
+          slot = after(table, slot);
+        }
+        System.arraycopy(old, from, table, slot, STRIDE);
+      }
+    }
+    tableBytes += (long) (table.length - old.length) * Integer.BYTES;
+    tables[shard] = table;
+  }
+
+  private static int home(int[] table, int hash) {
+    return ((hash >>> 1) & (table.length / STRIDE - 1)) * STRIDE;
+  }
+
+  private static int after(int[] table, int slot) {
+    return slot + STRIDE == table.length ? 0 : slot + STRIDE;
+  }
+
+  private static int keyLength(int[] table, int slot) {
+    return table[slot + KEY_LENGTH_AND_OPERATION] >>> OPERATION_BITS;
+  }
+
+  private static Operation operation(int[] table, int slot) {
+    return OPERATIONS[table[slot + KEY_LENGTH_AND_OPERATION] & ((1 << OPERATION_BITS) - 1)];
+  }
+
+  /** A key's first four bytes, as a number that sorts as they do. It spares scans most chains. */
+  private static int prefix(byte[] bytes, int at, int length) {
+    int prefix = 0;
+    for (int i = 0; i < Integer.BYTES; i++) {
+      prefix = prefix << 8 | (i < length ? bytes[at + i] & 0xFF : 0);
+    }
+    return prefix ^ Integer.MIN_VALUE;
+  }
+
+  int hash(byte[] bytes, int at, int length) {
+    long hash = seed + length;
+    int i = 0;
+    for (; i + Long.BYTES <= length; i += Long.BYTES) {
+      hash = mix(hash ^ (long) LONG.get(bytes, at + i));
+    }
+    long rest = 0;
+    for (; i < length; i++) {
+      rest = rest << 8 | (bytes[at + i] & 0xFF);
+    }
+    return (int) mix(mix(hash ^ rest)) | 1;
+  }
+
+  private static long mix(long value) {
+    return value * 0x9E3779B97F4A7C15L ^ Math.multiplyHigh(value, 0x9E3779B97F4A7C15L);
   }
 }

@@ -1,5 +1,6 @@
 package dev.tern.store.raft.table;
 
+import dev.tern.api.spi.Input;
 import dev.tern.core.store.Commit.Operation;
 import dev.tern.core.store.Store.Page;
 import java.io.IOException;
@@ -19,6 +20,9 @@ public interface Tables extends AutoCloseable {
 
   /** Takes the changes of one log entry. */
   interface Writer {
+    /** Hints that a commit is about to be written. The input is left where it is. */
+    default void prefetch(Input commit) {}
+
     /** Sets a shard's state, with no writes. */
     void fence(int shard, ShardState state);
 

@@ -28,7 +28,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class TablesTest {
   private record Write(Operation operation, String key, String value) {}
@@ -112,27 +111,6 @@ class TablesTest {
     }
     try (Tables tables = open(WritePath.FOLDED, "live")) {
       assertThat(tables.appliedIndex()).as("the index of the last fold").isZero();
-    }
-  }
-
-  /** Nothing is read for so long that writes are indexed by a fold, or as their shard is packed. */
-  @ParameterizedTest
-  @ValueSource(ints = {10, 60, 2000})
-  void writesThatNobodyReadsAtOnceAreKeptAllTheSame(int keys) throws IOException {
-    Random random = new Random(3);
-    TreeMap<String, String> model = new TreeMap<>();
-    try (Tables tables = open(WritePath.FOLDED, "live")) {
-      for (int index = 1; index <= 10_000; index++) {
-        String key = "k".repeat(1 + 99 * random.nextInt(2)) + random.nextInt(keys / 2);
-        Write write = new Write(Operation.values()[random.nextInt(3)], key, value(random));
-        apply(tables, index, write);
-        change(model, write);
-        if (index % 1500 == 0) {
-          tables.flush();
-        } else if (index % 700 == 0) {
-          assertThat(scanAll(tables, "", "z", 4000)).containsExactlyElementsOf(model.entrySet());
-        }
-      }
     }
   }
 
