@@ -29,6 +29,8 @@ about 35 of data. The price of more runs is in reads: a key that is absent asks 
 6.5 after. They are spread evenly now. Each byte is written to the log, then by a fold unless it was overwritten first, and
 then by merges. Each fsync also rewrites a partial page, and on a file system with no journal it writes the inode too.
 
+[Later work](bytes-at-home.md) measured this at real size, and changed the levels, the runs and the pace.
+
 ## Stalls
 
 A small program synced 15 logs every 4 ms on a small machine, beside other work:

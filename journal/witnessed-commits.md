@@ -42,4 +42,9 @@ One mistake was found by reading. A witness can now hold a mark that its shard h
 
 ## What it costs
 
+A commit takes one round trip within the region longer, and 2.2 messages on nine nodes, as counted in the simulator. A region of three nodes pays nothing.
+
+Only the first design, which sent eight messages on five nodes, ran on real processes. Five nodes took 15,000 calls a second in 1,000 commits, on four busy cores, once with it and once without.
+A commit took 6.6 ms against 5.1, and a call 92 µs of CPU against 82. That is about 20 µs a message, which is why there are now so few.
+
 While all such witnesses are silent, commits wait until they are dropped, which takes under a second. In a region of four or five nodes, some hosts have only one.
