@@ -1,6 +1,6 @@
 # Writing and reading each byte fewer times
 
-**In short: the tables write 14% fewer bytes on a quarter less disk, and 31% fewer with 1.5 GiB of memory. That is far from half, and about 1% of all CPU.**
+**In short: the tables write 14% fewer bytes on a quarter less disk, and 31% fewer with 1.5 GiB of memory. That is far from half, and at most 1% of all CPU.**
 RocksDB was nearer its limit than we thought. Logs for each shard, an overlay that only copies, and marks for runs of shards all lost, or were not worth building.
 
 ## The problem
@@ -83,5 +83,5 @@ The misses of the processor's cache only moved. In `WritePathBenchmark` it cost 
 
 ## Marks and epochs for runs of shards
 
-Not built. Marks are 42% of rows, but each overwrites one that is in the cache, and none but the last is folded. All of `core.witness` is 1.3% of the profiles at full size, and 2.4% of one region of small players at 50,000 calls a second, where sealing, checking and noting each shard's batch are under 2% more.
+Not built. Marks are 42% of rows, but each overwrites one that is in the cache, and none but the last is folded. All of `core.witness` is 1.3% of the profiles at full size, and 2.4% of one region of small players at 50,000 calls a second, where sealing, checking and noting each shard's batch are about 2% more.
 A commit at full size has nine updates, so its shards are seldom neighbours, and a run of shards would move as one. It would have changed the fence, the disks and every backup for a part of that.
