@@ -73,6 +73,8 @@ It needs no command, since there is nothing for an operator to know or to accept
 Then the seeds of standbys, upgrades, calls and recovery were run with a directory that lost everything at random times ([the patch](directory-members-attack.diff)). That found [G162](bugs/G162-a-rebuilt-directory-forgot-the-dead.md).
 It also showed that a change of the topology is lost if the directory goes within the second before any coordinator has seen it. `tern lose` and `tern restore` had then reported success, and had to be repeated.
 
+A second reader scripted the loss beside a promotion, a leave and restores (`RebuiltDirectoryTest`). A new cluster that awaited its backup then waited for ever, since regions with no id gave no topology. They now do.
+
 ## On real processes
 
 Nine nodes shared four cores of a busy machine, and each fault was tried once.
@@ -90,5 +92,5 @@ Nine nodes shared four cores of a busy machine, and each fault was tried once.
 - A region is away, and a member elsewhere *stays* down: new names wait for either.
 - A region is away, and two members elsewhere lose power: it takes `tern gone`, which now accepts all of the region's members at once.
 - Most members are in regions that are gone for good, as when the older of two is: it takes a restore into a new cluster.
-- A cluster whose directory is lost before any region has joined must be founded again.
+- A cluster whose directory is lost before any coordinator has seen a topology must be founded again.
 - The rate of claims with six members was not measured.

@@ -17,4 +17,5 @@ Our first try also leapt at the cold start's own entry. The round that it ended 
 
 **Cost** About four more bytes in each batch that creates an actor, and one more read for each entry of the directory.
 
-**Left** Positions that were stored under disk format 7 or less have no term. The cold start of the upgrade itself trusts them as before.
+**Left** A region that has run [a second directory](G110-names-of-a-second-directory-were-granted-again.md) could so replace a true claim, if it answered a check before it stopped. That actor lives twice already.
+Positions that were stored under disk format 7 or less have no term. The cold start of the upgrade itself trusts them as before.

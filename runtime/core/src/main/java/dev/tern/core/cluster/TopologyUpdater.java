@@ -187,8 +187,13 @@ final class TopologyUpdater {
     busy = false;
     nextAtMs = clock.nowMs() + pauseMs;
     if (result instanceof Result.Ok<Topology>(Topology topology)) {
-      // A directory that has forgotten this region's join does not await it.
-      if (topology.lacks(chart.region()) || (topology.awaitsBackup() && chart.region() != 0)) {
+      // A directory that has forgotten this region's join, or its wait for an id, does not await
+      // it.
+      boolean forgot =
+          chart.region() == 0
+              ? topology.version() < chart.topology().version()
+              : topology.lacks(chart.region()) || topology.awaitsBackup();
+      if (forgot) {
         answerCheck(chart.region());
       }
       chart.learn(topology);

@@ -141,7 +141,8 @@ class OldStoreIT {
     cluster.powerOff("virginia-1");
     revertInPlace(disk, spare.resolve("old"));
     cluster.attempt("fault start virginia-1");
-    untilStatusSays("directory in virginia waits for oregon");
+    untilStatusSays("directory in virginia waits for frankfurt");
+    untilStatusSays(" and oregon/");
     assertThat(at("virginia-1").append("log", "apart")).matches(it -> !it.served(), "not served");
 
     // A local node is always given today's configuration. This has it heed that as little as an old

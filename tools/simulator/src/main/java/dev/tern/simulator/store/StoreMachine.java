@@ -187,7 +187,8 @@ final class StoreMachine {
     node.identity().mismatch().thenAccept(reason -> refuse(started, reason));
     if (started.alive()) {
       running = new Running(started, loop, node, adapters);
-      new DirectoryCheckClient(cluster, self.address().region(), hostLoop, adapters.directory())
+      new DirectoryCheckClient(
+              cluster, node, self.address().region(), hostLoop, adapters.directory())
           .poll();
       if (self.address().region().equals(StoreCluster.REGION)) {
         for (int shard : cluster.shape.shards()) {

@@ -88,8 +88,8 @@ public final class LocalReplicas implements ReplicaOwner {
   /** Whether {@link #known} is more than the founding that a new disk has been told of. */
   private boolean informed;
 
-  /** Whether the directory's last plan came from its leader. */
-  private boolean directoryIsLed;
+  /** How many of the directory's plans in a row have not come from a leader. */
+  private long unledPlans;
 
   /** By group: what keeps it from being as it should be here, besides a replica's health. */
   private final Map<Integer, String> warnings = new ConcurrentSkipListMap<>();
@@ -337,7 +337,7 @@ public final class LocalReplicas implements ReplicaOwner {
 
   @Override
   public @Nullable PlannedMembers lastPlan(String group) {
-    if (directoryIsLed || !group.equals(GroupView.nameOf(DIRECTORY))) {
+    if (unledPlans == 0 || !group.equals(GroupView.nameOf(DIRECTORY))) {
       return null;
     }
     return Stream.concat(
@@ -408,7 +408,7 @@ public final class LocalReplicas implements ReplicaOwner {
     boolean moved = false;
     for (PlacementPlan plan : plans) {
       if (plan.group() == DIRECTORY) {
-        directoryIsLed = plan.fresh();
+        unledPlans = plan.fresh() ? 0 : unledPlans + 1;
         replaceLostDirectory();
         noteMissingDirectory(plan);
         lookForSecondDirectory(plan);
@@ -446,7 +446,9 @@ public final class LocalReplicas implements ReplicaOwner {
   /** If every member has lost its replica, nobody is left to say that this one is needed. */
   private void replaceLostDirectory() {
     String name = GroupView.nameOf(DIRECTORY);
-    if (!held.containsKey(DIRECTORY) && lastPlan(name) instanceof PlannedMembers plan) {
+    if (unledPlans >= PLANS_TO_GIVE_UP
+        && !held.containsKey(DIRECTORY)
+        && lastPlan(name) instanceof PlannedMembers plan) {
       needed(name, plan.roster().members(), plan.committed());
     }
   }
