@@ -121,8 +121,8 @@ class DirectoryIT {
 
     Stream.of("home", "east", "west").forEach(name -> admit(caller, name));
     rig.eventually(
-        "a member in each region",
-        () -> memberRegions(caller).equals(List.of("east", "home", "west")));
+        "five members, in all three regions",
+        () -> memberRegions(caller).equals(List.of("east", "east", "home", "home", "west")));
     List<Region> regions = new ArrayList<>(latest(caller).regions());
     regions.set(0, new Region(1, "home", Standing.LEAVING, 2, List.of()));
     propose(caller, new Topology(4, regions, SchemaHistory.NONE));
