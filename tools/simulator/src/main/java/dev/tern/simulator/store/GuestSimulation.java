@@ -138,7 +138,8 @@ public final class GuestSimulation {
           .files()
           .forEach(
               (path, bytes) -> {
-                if (path.matches(".*/" + GROUP + "/(log|snapshots|copied)/.*")
+                if (path.matches(
+                        ".*/" + GROUP + "/(log|snapshots|copied|machine/tables.(new|old))/.*")
                     && new String(bytes, ISO_8859_1).contains(secret)) {
                   throw new Violation("Erased", path + " of " + machine + " has an erased row");
                 }

@@ -157,7 +157,6 @@ final class Backlog {
     try {
       machine.load(files);
       preview = machine.preview();
-      unwritten.clear();
       noteApplied(end());
     } finally {
       applying.unlock();
@@ -205,7 +204,9 @@ final class Backlog {
     return end;
   }
 
+  /** The log may drop these now, and would then never be seen to hold them. */
   private synchronized void noteApplied(Mark through) {
+    unwritten.headMap(through.index(), true).clear();
     if (through.weightBytes() > start.weightBytes()) {
       start = through;
     }

@@ -75,6 +75,7 @@ public final class TableMachine implements ReplicatedStateMachine {
     this.live = Files.createDirectories(folder).resolve("tables");
     this.rules = rules;
     this.storage = storage;
+    AtomicFolders.sweep(live);
     openTables();
   }
 

@@ -6,6 +6,7 @@ import dev.tern.store.raft.group.log.DurableFolders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 
 /** Replaces and deletes folders so that a crash leaves each whole or absent, never in part. */
 public final class AtomicFolders {
@@ -15,7 +16,7 @@ public final class AtomicFolders {
    * Makes {@code live} a copy of a checkpoint. Sorted files never change, so they are only linked.
    */
   public static void restore(Path checkpoint, Path live) throws IOException {
-    Path staged = live.resolveSibling(live.getFileName() + ".new");
+    Path staged = staged(live);
     DurableFolders.delete(staged);
     Files.createDirectory(staged);
     for (Path file : DurableFolders.list(checkpoint)) {
@@ -34,10 +35,28 @@ public final class AtomicFolders {
   }
 
   public static void delete(Path folder) throws IOException {
-    Path doomed = folder.resolveSibling(folder.getFileName() + ".old");
+    Path doomed = doomed(folder);
     DurableFolders.delete(doomed);
     if (Files.exists(folder)) {
       DurableFolders.delete(Files.move(folder, doomed, ATOMIC_MOVE));
     }
+  }
+
+  /** Deletes what a crash in {@link #restore} has left, which no erasure would find. */
+  public static void sweep(Path live) throws IOException {
+    for (Path left : List.of(staged(live), doomed(live))) {
+      if (Files.exists(left)) {
+        DurableFolders.delete(left);
+        DurableFolders.sync(live.resolveSibling("."));
+      }
+    }
+  }
+
+  private static Path staged(Path live) {
+    return live.resolveSibling(live.getFileName() + ".new");
+  }
+
+  private static Path doomed(Path folder) {
+    return folder.resolveSibling(folder.getFileName() + ".old");
   }
 }

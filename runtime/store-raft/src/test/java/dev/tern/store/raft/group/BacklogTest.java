@@ -117,6 +117,25 @@ class BacklogTest {
     assertThat(machine.applied).hasSize(50).isSorted();
   }
 
+  @Test
+  void whatTheLogHasIsNotKeptInMemoryBehindAnEntryThatItHasDropped() throws IOException {
+    backlog.take(1, 1, data(11)); // The other two committed it first.
+    write(1, 11);
+    for (int index = 2; index <= 500; index++) {
+      commit(index, -index); // As the pages of a fill, with its snapshots.
+      log.truncatePrefix(index);
+    }
+    assertThat(log.getFirstLogIndex()).isGreaterThan(1);
+
+    ByteBuffer shipped = data(501);
+    write(501, 501);
+    backlog.take(501, 1, shipped);
+    shipped.putLong(0, 0);
+    backlog.apply();
+
+    assertThat(machine.applied.getLast()).as("as read from the log").isEqualTo(501);
+  }
+
   private void commit(long index, long number) throws IOException {
     write(index, number);
     backlog.take(index, 1, data(number));
