@@ -90,6 +90,7 @@ public final class TernNode implements AutoCloseable {
       LastBuildFile build = new LastBuildFile(folder, config.host());
       StallMonitor stalls = StallMonitor.logging(config.sight().logEveryStall());
       stops.push(stalls::close);
+      transport.measureLagBy(stalls::lagMicros);
       stuckRuns = new StuckRuns(folder.stuckRuns(), build.digest());
       List<RunningMethod> lastStuck = stuckRuns.takeNote();
       parts =

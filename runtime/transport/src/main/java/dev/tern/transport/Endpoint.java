@@ -165,6 +165,11 @@ public final class Endpoint implements Loop, NodeNetwork, AutoCloseable {
   }
 
   @Override
+  public int lagMicros() {
+    return transport.lagMicros.getAsInt();
+  }
+
+  @Override
   public long allocatedBytes() {
     return Threads.BEAN.getCurrentThreadAllocatedBytes();
   }

@@ -19,6 +19,7 @@ import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntSupplier;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -40,6 +41,7 @@ public final class Transport implements AutoCloseable {
 
   /** A guest shares it, since what the two do is joined within the process. */
   final CutNumber cutNumber;
+  volatile IntSupplier lagMicros = () -> 0;
 
   private final TransportSettings settings;
   private final Sockets sockets;
@@ -244,6 +246,11 @@ public final class Transport implements AutoCloseable {
       accepting.stop();
     }
     endpoints.values().forEach(Endpoint::close);
+  }
+
+  /** Says what its loops give as their {@linkplain Endpoint#lagMicros lag}. */
+  public void measureLagBy(IntSupplier meter) {
+    lagMicros = meter;
   }
 
   private void receive(Channel channel, PeerAuthenticator admission) {

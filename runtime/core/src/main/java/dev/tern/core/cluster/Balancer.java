@@ -8,7 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
-import java.util.function.Predicate;
+import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -52,10 +52,18 @@ final class Balancer {
 
   private record Move(int shard, int to, double cost) {}
 
+  private final Function<Address, HostCondition> conditions;
+  private final IntSupplier groups;
+  private final Evacuation evacuation = new Evacuation();
   private final double[] workPerS = new double[Limits.SHARDS];
   private final BitSet measured = new BitSet();
   private Map<Address, Integer> roundsOutOfBand = new HashMap<>();
   private List<Address> setAside = List.of();
+
+  Balancer(Function<Address, HostCondition> conditions, IntSupplier groups) {
+    this.conditions = conditions;
+    this.groups = groups;
+  }
 
   void observe(int shard, long latestPerS) {
     workPerS[shard] += (latestPerS - workPerS[shard]) * (measured.get(shard) ? SMOOTHING : 1);
@@ -73,7 +81,7 @@ final class Balancer {
         layout.setHome(shard, hosts.get(shard * hosts.size() / Limits.SHARDS));
       }
     }
-    HostLoads scales = new HostLoads(layout, hosts, estimatedWorkPerS(), setAside, _ -> true);
+    HostLoads scales = weighForHeirs(layout, hosts);
     List<Integer> orphans = new ArrayList<>();
     for (int shard = 0; shard < Limits.SHARDS; shard++) {
       if (layout.owner(shard) == null && roomAtHome(scales, shard)) {
@@ -88,11 +96,16 @@ final class Balancer {
       List<Integer> pool = scales.poolLightestFirst();
       scales.lend(shard, pool.get((pool.size() - 1) / 2));
       orphans.removeIf(it -> it == shard);
-      scales = new HostLoads(layout, hosts, estimatedWorkPerS(), setAside, _ -> true);
+      scales = weighForHeirs(layout, hosts);
     }
     if (!orphans.isEmpty()) {
       spread(scales, orphans);
     }
+  }
+
+  private HostLoads weighForHeirs(AssignmentDraft layout, List<Address> hosts) {
+    return new HostLoads(
+        layout, hosts, estimatedWorkPerS(), setAside, conditions.andThen(HostCondition::asHeir));
   }
 
   /** A new coordinator has not heard from the host that is lost, whose shards were not idle. */
@@ -137,16 +150,12 @@ final class Balancer {
    * Makes one round's few moves, if any is worth making. Every shard must have an owner in the
    * list.
    */
-  void improve(
-      AssignmentDraft layout,
-      List<Address> hosts,
-      Function<Address, Headroom> headroom,
-      Predicate<Address> pressed) {
-    HostLoads scales = new HostLoads(layout, hosts, workPerS, setAside, pressed);
-    scales.limitGains(headroom);
+  void improve(AssignmentDraft layout, List<Address> hosts, long nowMs) {
+    HostLoads scales = new HostLoads(layout, hosts, workPerS, setAside, conditions);
+    scales.limitGains();
     setAside = scales.setAside();
     int step = Math.ceilDiv(Limits.SHARDS, hosts.size() * ROUNDS_PER_SHARE);
-    if (!sendHome(scales, step) && !clearAroundHotShards(scales, 2 * step)) {
+    if (!evacuation.step(scales, groups.getAsInt(), nowMs) && !sendHome(scales, step) && !clearAroundHotShards(scales, 2 * step)) {
       level(scales, step);
     }
   }
@@ -184,7 +193,7 @@ final class Balancer {
   private static boolean clearAroundHotShards(HostLoads scales, int step) {
     boolean moved = false;
     for (int host = 0; host < scales.hosts(); host++) {
-      for (int i = 0; i < step && !scales.inPool(host); i++) {
+      for (int i = 0; i < step && scales.isSetAside(host); i++) {
         Move move = cheapestFrom(scales, host);
         if (move == null || !scales.takesMore(move.to())) {
           break;
@@ -279,6 +288,10 @@ final class Balancer {
             + RUN_COST * scales.runsAdded(shard, taker)
             + (scales.home(shard) == ShardMap.NONE ? 0 : UPROOT_COST);
     return best == null || cost < best.cost() ? new Move(shard, taker, cost) : best;
+  }
+
+  static double costOfTaking(HostLoads scales, int shard, int taker) {
+    return excess(scales, taker) + RUN_COST * scales.runsAdded(shard, taker);
   }
 
   private static double excess(HostLoads scales, int host) {

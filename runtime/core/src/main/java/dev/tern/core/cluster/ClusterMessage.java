@@ -26,6 +26,7 @@ sealed interface ClusterMessage extends Message {
    * @param deaf whether the host has long heard from nobody
    * @param mayRelay whether this run of the host has known its region to have deputies
    * @param pressed see {@link PressureGauge}
+   * @param strain about once a second
    * @param unadmitted whether its build is refused or has long waited to be recorded, or its store
    *     has gone back
    * @param loads about once a second, else empty
@@ -46,6 +47,7 @@ sealed interface ClusterMessage extends Message {
       boolean mayRelay,
       boolean pressed,
       Headroom headroom,
+      @Nullable Strain strain,
       BuildAge build,
       List<Load> loads,
       List<ViewVersion> wanted,
@@ -57,6 +59,7 @@ sealed interface ClusterMessage extends Message {
     private static final int DEAF = 8;
     private static final int PRESSED = 16;
     private static final int MAY_RELAY = 32;
+    private static final int HAS_STRAIN = 64;
 
     /** One that is relayed tells no time, which would be stale. */
     static Heartbeat read(Input in, boolean relayed) {
@@ -76,6 +79,7 @@ sealed interface ClusterMessage extends Message {
           (flags & MAY_RELAY) != 0,
           (flags & PRESSED) != 0,
           in.readEnum(Headroom.ALL),
+          (flags & HAS_STRAIN) == 0 ? null : new Strain(in.readVarInt(), in.readVarInt()),
           in.readEnum(BuildAge.ALL),
           in.readList(Load::read),
           in.readList(ViewVersion::read),
@@ -95,6 +99,7 @@ sealed interface ClusterMessage extends Message {
               | (stalled ? STALLED : 0)
               | (deaf ? DEAF : 0)
               | (mayRelay ? MAY_RELAY : 0)
+              | (strain == null ? 0 : HAS_STRAIN)
               | (pressed ? PRESSED : 0));
       from.write(out);
       out.writeVarLong(sentMs)
@@ -103,7 +108,11 @@ sealed interface ClusterMessage extends Message {
           .writeVarLong(formerLeasesMs);
       known.write(out);
       news.write(out);
-      out.writeByte(headroom.ordinal()).writeByte(build.ordinal());
+      out.writeByte(headroom.ordinal());
+      if (strain != null) {
+        out.writeVarLong(strain.busyPercent()).writeVarLong(strain.lagMicros());
+      }
+      out.writeByte(build.ordinal());
       out.writeList(loads, Load::write).writeList(wanted, ViewVersion::write);
     }
   }
@@ -171,6 +180,9 @@ sealed interface ClusterMessage extends Message {
       out.writeVarLong(sentMs).writeVarLong(2L * lessMs + (forWards ? 1 : 0));
     }
   }
+
+  /** How busy a host's loop has just been, and its {@linkplain SlowNodes lag}. */
+  record Strain(int busyPercent, int lagMicros) {}
 
   /** One shard's recent work, and whether a leaving region has emptied it. */
   record Load(int shard, long workPerS, boolean emptied, String obstacle) {

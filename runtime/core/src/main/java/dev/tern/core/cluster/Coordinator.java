@@ -64,7 +64,7 @@ final class Coordinator {
   private final FailureDetector roll;
   private final StallDetector stallJudge;
   private final TopologyUpdater registrar;
-  private final Balancer balancer = new Balancer();
+  private final Balancer balancer;
   private final DrainPacer drainPacer = new DrainPacer();
   private final long startedAtMs;
   private final long epochHeardOf;
@@ -73,6 +73,7 @@ final class Coordinator {
   /** The charter last announced; null until the last coordinator's is read. */
   private @Nullable CoordinatorRecord charter;
 
+  private List<String> slowNodes = List.of();
   private long lastNumber;
   private boolean saving;
   private boolean booting;
@@ -91,6 +92,7 @@ final class Coordinator {
     this.clearance = parts.clearance();
     this.systemShard = new SystemShard(loop, clock, parts.store());
     this.roll = new FailureDetector(clock);
+    this.balancer = new Balancer(roll::condition, parts.store()::groups);
     this.stallJudge = new StallDetector(clock, parts.store(), roll);
     this.registrar = new TopologyUpdater(clock, parts, roll, gate);
     this.startedAtMs = clock.nowMs();
@@ -257,6 +259,7 @@ final class Coordinator {
     long dueInMs =
         roll.expire(
             clock.since(roll.halfHeardAtMs(processes.size())) >= MembershipTimeouts.SUSPECT_MS);
+    judgeSpeeds();
     systemShard.tick();
     if (charter != null && charter.token() != 0) {
       registrar.tick(charter.token());
@@ -264,6 +267,20 @@ final class Coordinator {
     }
     advance();
     return dueInMs;
+  }
+
+  private void judgeSpeeds() {
+    roll.speeds.judge(clock.nowMs());
+    List<String> slow =
+        roll.entries().stream().filter(roll::slow).map(it -> it.member.node()).distinct().toList();
+    if (!slow.equals(slowNodes)) {
+      LOG.info("the nodes that are much slower than their peers are now {}", slow);
+      slowNodes = slow;
+    }
+  }
+
+  List<String> slowNodes() {
+    return slowNodes;
   }
 
   /** Saves the next change, if there is one and no other is on its way. */
@@ -311,7 +328,7 @@ final class Coordinator {
         && roll.steadyMs() >= BALANCE_AFTER_MS
         && roll.calm()) {
       nextRoundAtMs = clock.nowMs() + ROUND_MS;
-      balancer.improve(layout, takers, roll::headroom, roll::pressed);
+      balancer.improve(layout, takers, clock.nowMs());
       if (layout.changed()) {
         save(last, draft(last, layout, region), true);
       }

@@ -1,6 +1,7 @@
 package dev.tern.core.cluster;
 
 import dev.tern.core.cluster.ClusterMessage.Heartbeat;
+import dev.tern.core.cluster.ClusterMessage.Strain;
 import dev.tern.core.port.Address;
 import java.util.Collection;
 import java.util.Comparator;
@@ -8,6 +9,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
@@ -67,6 +69,7 @@ final class FailureDetector {
     long topology;
     Headroom headroom = Headroom.NONE;
     boolean pressed;
+    int busyPercent;
     boolean stalled;
     long stalledAtMs;
     long benchedUntilMs = MembershipTimeouts.NEVER;
@@ -85,6 +88,8 @@ final class FailureDetector {
       return Member.processOf(member.address());
     }
   }
+
+  final SlowNodes speeds = new SlowNodes();
 
   private final PauseAwareClock clock;
   private final Map<Address, Entry> entries = new TreeMap<>(Member.ADDRESS_ORDER);
@@ -233,6 +238,10 @@ final class FailureDetector {
     entry.headroom = heartbeat.headroom();
     entry.pressed = heartbeat.pressed();
     entry.stalled = heartbeat.stalled();
+    if (heartbeat.strain() instanceof Strain(int busyPercent, int lagMicros)) {
+      entry.busyPercent = busyPercent;
+      speeds.heard(entry.address(), lagMicros, clock.nowMs());
+    }
   }
 
   /**
@@ -349,21 +358,29 @@ final class FailureDetector {
     return (fit.isEmpty() ? willing : fit).stream().map(Entry::address).toList();
   }
 
-  Headroom headroom(Address host) {
-    return entries.get(host) instanceof Entry entry ? entry.headroom : Headroom.NONE;
+  /** Of a host that is on the roll. */
+  HostCondition condition(Address host) {
+    Entry entry = Objects.requireNonNull(entries.get(host));
+    return new HostCondition(
+        entry.headroom,
+        entry.pressed,
+        entry.busyPercent,
+        speeds.state(host),
+        speeds.usualLagMicros(host));
   }
 
-  boolean pressed(Address host) {
-    return entries.get(host) instanceof Entry entry && entry.pressed;
+  boolean slow(Entry entry) {
+    return speeds.state(entry.address()) == SlowNodes.State.SLOW;
   }
 
   boolean benched(Entry entry) {
     return clock.nowMs() < entry.benchedUntilMs;
   }
 
-  /** Whether every host is heard and committing, so that moving shards by choice is cheap. */
+  /** Whether all but slow hosts are heard and committing, so that a move by choice is cheap. */
   boolean calm() {
     return entries.values().stream()
+        .filter(entry -> !slow(entry))
         .allMatch(
             entry ->
                 entry.answered

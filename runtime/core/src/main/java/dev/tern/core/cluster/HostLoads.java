@@ -7,13 +7,12 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
  * A {@link AssignmentDraft} weighed: what each host carries, kept true as shards are moved. Hosts
  * are named by their position in the list of those that may take shards. The <em>pool</em> is all
- * of them but those set aside for one hot shard.
+ * of them but those set aside for one hot shard, and those <em>shunned</em> because their node is or was just slow.
  */
 final class HostLoads {
   /**
@@ -40,7 +39,8 @@ final class HostLoads {
   private final AssignmentDraft layout;
   private final List<Address> hosts;
   private final double[] workPerS;
-  private final Predicate<Address> pressed;
+  private final List<HostCondition> conditions;
+  private final boolean anySound;
   private final double ballast;
   private final int[] owners;
   private final int[] homes;
@@ -59,8 +59,9 @@ final class HostLoads {
       List<Address> hosts,
       double[] workPerS,
       List<Address> wereSetAside,
-      Predicate<Address> pressed) {
-    this.pressed = pressed;
+      Function<Address, HostCondition> conditionOf) {
+    this.conditions = hosts.stream().map(conditionOf).toList();
+    this.anySound = conditions.stream().anyMatch(it -> it.speed() == SlowNodes.State.SOUND);
     this.layout = layout;
     this.hosts = hosts;
     this.workPerS = workPerS;
@@ -71,12 +72,11 @@ final class HostLoads {
     this.carriedPerS = new double[hosts.size()];
     this.ceilingsPerS = new double[hosts.size()];
     this.setAside = new boolean[hosts.size()];
-    this.poolSize = hosts.size();
+    this.poolSize = (int) IntStream.range(0, hosts.size()).filter(this::inPool).count();
     this.homes = layout.homesAmong(hosts);
     this.owners = layout.ownersAmong(hosts);
     List<Integer> warm = new ArrayList<>();
     for (int shard = 0; shard < Limits.SHARDS; shard++) {
-      poolLoad += weight(shard);
       count(shard, 1);
       if (workPerS[shard] >= HOT_PER_S * WARM_SHARE && owners[shard] != ShardMap.NONE) {
         warm.add(shard);
@@ -89,11 +89,11 @@ final class HostLoads {
   private void pinIfHot(int shard, boolean wasSetAside) {
     int owner = owners[shard];
     boolean hot = wasSetAside ? weight(shard) >= WARM_SHARE * mean() : hot(shard);
-    if (!hot || setAside[owner]) {
+    if (!hot || !inPool(owner)) {
       return; // Of two hot shards on one loop, the cooler is sent away with the rest.
     }
     pinned[shard] = true;
-    if ((wasSetAside || pressed.test(hosts.get(owner)))
+    if ((wasSetAside || condition(owner).pressed())
         && poolSize > Math.max(2, hosts.size() / 2)) {
       setAside[owner] = true;
       poolSize--;
@@ -102,14 +102,14 @@ final class HostLoads {
   }
 
   /** Bounds what each host gains from here on, by the need and by what it says that it can take. */
-  void limitGains(Function<Address, Headroom> headroom) {
+  void limitGains() {
     double mostPerS = needsRelief() ? Double.POSITIVE_INFINITY : UNASKED_PER_S;
     Arrays.setAll(
         ceilingsPerS,
         host ->
             Math.min(
                 mostPerS,
-                carriedPerS[host] + headroom.apply(hosts.get(host)).nextPerS(carriedPerS[host])));
+                carriedPerS[host] + condition(host).headroom().nextPerS(carriedPerS[host])));
   }
 
   /** Whether any pressed host has a shard that could move. */
@@ -119,7 +119,7 @@ final class HostLoads {
       hasMovable[owners[shard]] |= !pinned[shard];
     }
     return IntStream.range(0, hosts())
-        .anyMatch(host -> hasMovable[host] && pressed.test(hosts.get(host)));
+        .anyMatch(host -> hasMovable[host] && !shunned(host) && condition(host).pressed());
   }
 
   /** Whether the host is still within that bound. The last shard that it gains may exceed it. */
@@ -133,6 +133,14 @@ final class HostLoads {
 
   Address address(int host) {
     return hosts.get(host);
+  }
+
+  HostCondition condition(int host) {
+    return conditions.get(host);
+  }
+
+  double carriedPerS(int host) {
+    return carriedPerS[host];
   }
 
   double weight(int shard) {
@@ -168,7 +176,15 @@ final class HostLoads {
   }
 
   boolean inPool(int host) {
-    return host != ShardMap.NONE && !setAside[host];
+    return host != ShardMap.NONE && !setAside[host] && !shunned(host);
+  }
+
+  boolean isSetAside(int host) {
+    return setAside[host];
+  }
+
+  boolean shunned(int host) {
+    return anySound && condition(host).speed() != SlowNodes.State.SOUND;
   }
 
   double load(int host) {
@@ -182,7 +198,7 @@ final class HostLoads {
 
   /** What each host of the pool would carry if all were level. */
   double mean() {
-    return poolLoad / poolSize;
+    return Math.max(ballast, poolLoad) / poolSize;
   }
 
   List<Integer> poolLightestFirst() {
@@ -227,6 +243,7 @@ final class HostLoads {
 
   private void count(int shard, int sign) {
     int owner = owners[shard];
+    poolLoad += owner == ShardMap.NONE || !shunned(owner) ? sign * weight(shard) : 0;
     if (owner != ShardMap.NONE) {
       loads[owner] += sign * weight(shard);
       carriedPerS[owner] += sign * workPerS[shard];

@@ -1,9 +1,11 @@
 package dev.tern.core.cluster;
 
 import dev.tern.core.cluster.ClusterMessage.Load;
+import dev.tern.core.cluster.ClusterMessage.Strain;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Loop;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The loads of a host's shards, which ride on about one heartbeat a second. */
 final class LoadSamples {
@@ -15,6 +17,7 @@ final class LoadSamples {
   private final AssignmentApplier holdings;
   private final PressureGauge pressure;
   private List<Load> sample = List.of();
+  private @Nullable Strain strain;
   private long sampledAtMs = MembershipTimeouts.NEVER;
 
   LoadSamples(Loop loop, ClusterView chart, AssignmentApplier holdings, ShardHost tenant) {
@@ -29,13 +32,20 @@ final class LoadSamples {
       return List.of();
     }
     sampledAtMs = loop.millis();
-    pressure.sample();
+    strain = new Strain((int) (100 * pressure.sample()), loop.lagMicros());
     sample = holdings.sample(chart.topology().is(chart.region(), Topology.Standing.LEAVING));
     return sample;
   }
 
   boolean pressed() {
     return pressure.pressed();
+  }
+
+  /** That of the last sample, once. */
+  @Nullable Strain takeStrain() {
+    Strain taken = strain;
+    strain = null;
+    return taken;
   }
 
   /**

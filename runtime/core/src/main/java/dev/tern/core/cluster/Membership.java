@@ -176,7 +176,8 @@ public final class Membership extends ViewRoutes implements Cluster {
         outOfTouch(),
         left ? Limits.SHARDS : office == null ? 0 : office.emptiedShards(),
         problem(office),
-        directoryCheck().problem());
+        directoryCheck().problem(),
+        running == null ? List.of() : running.attendance().slowNodes());
   }
 
   private @Nullable String problem(@Nullable CoordinatorInfo office) {

@@ -82,6 +82,11 @@ final class MembershipAgent {
     return touch;
   }
 
+  /** The names of the nodes that are slow, which only the coordinator knows. */
+  List<String> slowNodes() {
+    return coordinator == null ? List.of() : coordinator.slowNodes();
+  }
+
   boolean draining() {
     return draining;
   }
@@ -270,6 +275,7 @@ final class MembershipAgent {
         uplink.mayRelay(),
         samples.pressed(),
         tenant.headroom(),
+        samples.takeStrain(),
         gate.age(),
         loads,
         parts.abroad().wanted(),

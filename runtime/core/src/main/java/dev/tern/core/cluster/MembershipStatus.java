@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param problem what keeps the region from joining, leaving or serving, and how to mend it, or
  *     null
  * @param directoryWait whom the check of the directory has long been waiting for, or nothing
+ * @param slowNodes those that are much slower than their peers, if this host is the coordinator
  */
 public record MembershipStatus(
     int region,
@@ -26,7 +27,8 @@ public record MembershipStatus(
     boolean isolated,
     int emptiedShards,
     @Nullable String problem,
-    String directoryWait) {
+    String directoryWait,
+    List<String> slowNodes) {
 
   /** A host of this region, and how many shards are assigned to it. */
   public record Host(Address address, String node, String zone, int shards) {}

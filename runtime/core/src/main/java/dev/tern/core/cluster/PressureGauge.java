@@ -29,8 +29,8 @@ final class PressureGauge {
     sampledAtMs = loop.millis();
   }
 
-  /** Call it about once a second. */
-  void sample() {
+  /** Call it about once a second. Returns the share of that time in which the loop was busy. */
+  double sample() {
     long elapsedMs = Math.max(1, loop.millis() - sampledAtMs);
     sampledAtMs += elapsedMs;
     double share = loop.takeBusyShare();
@@ -38,6 +38,7 @@ final class PressureGauge {
     busy = busyShare > (busy ? PRESSED_DOWN_TO_SHARE : PRESSED_FROM_SHARE);
     crowded = tenant.evictionsForRoom() > evictions;
     evictions = tenant.evictionsForRoom();
+    return share;
   }
 
   boolean pressed() {

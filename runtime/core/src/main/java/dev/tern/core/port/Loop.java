@@ -35,6 +35,15 @@ public interface Loop {
   }
 
   /**
+   * How long this process has, over the last few seconds, had to wait for its machine whenever it
+   * wanted to run. Neither the loop's own work nor a single pause counts. It decides only where
+   * work goes.
+   */
+  default int lagMicros() {
+    return 0;
+  }
+
+  /**
    * A running count of the bytes that the calling thread has allocated, or 0 if that is not known.
    * It decides only when a state is weighed.
    */

@@ -26,6 +26,7 @@ final class FakeLoop implements Loop, Network {
   long messagesSent;
   long bytesSent;
   DoubleSupplier busyShare = () -> 0;
+  int lagMicros;
   boolean dead;
 
   private final World world;
@@ -116,6 +117,11 @@ final class FakeLoop implements Loop, Network {
   @Override
   public double takeBusyShare() {
     return busyShare.getAsDouble();
+  }
+
+  @Override
+  public int lagMicros() {
+    return lagMicros;
   }
 
   @Override

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A region's epochs, and the one value that the system shard holds. */
 final class FakeStore {
+  int groups = 2;
   final long[] epochs = new long[Store.SYSTEM_SHARD + 1];
   LongSupplier syncMs = () -> 2;
   Predicate<Address> unreachableFrom = _ -> false;
@@ -105,7 +106,7 @@ final class FakeStore {
 
     @Override
     public int groups() {
-      return 2;
+      return groups;
     }
 
     @Override

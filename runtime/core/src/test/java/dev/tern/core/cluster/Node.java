@@ -42,6 +42,10 @@ final class Node {
     hosts.forEach(host -> host.loop.pause(ms));
   }
 
+  void lag(int micros) {
+    hosts.forEach(host -> host.loop.lagMicros = micros);
+  }
+
   /** Drains every loop and then exits, as on SIGTERM. */
   void terminate() {
     List<FakeHost> run = hosts;

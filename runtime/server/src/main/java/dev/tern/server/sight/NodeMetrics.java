@@ -122,6 +122,7 @@ public final class NodeMetrics implements AutoCloseable {
             new DiskSpaceMetrics(subject.config().dataDir().toFile()))
         .forEach(it -> it.bindTo(registry));
     subject.recorders().forEach(this::addHost);
+    registry.gauge("tern.machine.lag_seconds", region, stalls, it -> it.lagMicros() / 1e6);
     Gauge.builder("tern.certificates.expire_in_seconds", certificatesLastS::getAsDouble)
         .tags(region)
         .register(registry);

@@ -27,6 +27,9 @@ record NodeReport(
     int storeGroups,
     @Nullable ShippingLag shipping) {
 
+  private static final String SLOW =
+      "%s waits for a core much longer than its peers do, so its work is moved off it: check its machine";
+
   NodeReport(
       ClusterOverview.Node node,
       List<ClusterOverview.Link> links,
@@ -51,7 +54,9 @@ record NodeReport(
             .flatMap(it -> Stream.ofNullable(it.problem()));
     Stream<String> ofDirectory =
         loops.stream().map(it -> it.view().directoryWait()).filter(it -> !it.isEmpty()).limit(1);
-    return Stream.concat(ofStore, ofDirectory).distinct().toList();
+    Stream<String> ofMachines =
+        loops.stream().flatMap(it -> it.view().slowNodes().stream()).map(SLOW::formatted);
+    return Stream.of(ofStore, ofDirectory, ofMachines).flatMap(it -> it).distinct().toList();
   }
 
   static NodeReport of(

@@ -43,6 +43,7 @@ public final class StallMonitor implements AutoCloseable {
   private final AtomicLongArray stalledMs = new AtomicLongArray(Cause.values().length);
   private final Thread thread =
       Thread.ofPlatform().name("tern-stalls").daemon().unstarted(this::run);
+  private final LagMeter lag = new LagMeter();
   private final PauseProbe pauses = new PauseProbe();
   private volatile boolean closed;
   private long calls;
@@ -104,9 +105,11 @@ public final class StallMonitor implements AutoCloseable {
       long pausedMs = collectedMs(collectors) - collectedMs;
       collectedMs += pausedMs;
       long oversleptMs = (sleptNanos - plannedNanos) / MS;
+      boolean stalled = oversleptMs - pausedMs >= LEAST_STALL_MS;
+      lag.tick(sleptNanos, stalled ? oversleptMs : 0);
       try {
         note(Cause.COLLECTION, "", pausedMs, LEAST_STALL_MS);
-        if (oversleptMs - pausedMs >= LEAST_STALL_MS) {
+        if (stalled) {
           note(Cause.MACHINE, "", oversleptMs, LEAST_STALL_MS);
         }
       } catch (OutOfMemoryError _) {
@@ -157,6 +160,11 @@ public final class StallMonitor implements AutoCloseable {
   /** The length of all stalls of one cause so far. Those of different loops and logs add up. */
   public double stalledSeconds(Cause cause) {
     return stalledMs.get(cause.ordinal()) / 1000.0;
+  }
+
+  /** How late a tick has lately been on average, counting only the machine's stalls. */
+  public int lagMicros() {
+    return lag.lagMicros();
   }
 
   @Override

@@ -20,6 +20,7 @@ public final class SimProcess {
   private static final long WALL_ORIGIN_MS = 1_800_000_000_000L;
   private static final long MAX_BLOCKING_NANOS = 100 * World.MS;
   private static final long MAX_TIMER_LAG_NANOS = 200_000;
+  private static final int READINGS_A_LAG = 20;
 
   private final World world;
   private final String region;
@@ -36,6 +37,8 @@ public final class SimProcess {
   private boolean inTurn;
   private long starvedUntilNanos;
   private long readingNanos;
+  private long lagsUntilNanos;
+  private int lagMicros;
 
   /** When the work that the process has begun will be over. Until then it begins no other. */
   private long busyUntilNanos;
@@ -96,6 +99,13 @@ public final class SimProcess {
   public void starve(long ms, long nanosAReading) {
     starvedUntilNanos = world.nanos() + ms * World.MS;
     readingNanos = nanosAReading;
+    lag(ms, READINGS_A_LAG * nanosAReading / 1000);
+  }
+
+  /** Has its loops report a {@linkplain Loop#lagMicros lag} for a while, and changes nothing else. */
+  public void lag(long ms, long micros) {
+    lagsUntilNanos = world.nanos() + ms * World.MS;
+    lagMicros = Math.clamp(micros, 0, Integer.MAX_VALUE);
   }
 
   /** Has the turn that is running take so much longer. */
@@ -163,6 +173,11 @@ public final class SimProcess {
         busyUntilNanos = Math.min(nowNanos() + readingNanos, starvedUntilNanos);
       }
       return originNanos + nowNanos();
+    }
+
+    @Override
+    public int lagMicros() {
+      return world.nanos() < lagsUntilNanos ? lagMicros : 0;
     }
 
     @Override

@@ -106,6 +106,7 @@ final class StandbyFaults {
       }
       case NODE_PAUSES -> {
         node.process().pause(ms);
+        node.process().lag(4 * ms, ms % 2 * 20_000);
         yield () -> {};
       }
       case POWER_IS_CUT -> {

@@ -277,6 +277,7 @@ final class StoreMachine {
   void pause(long ms) {
     if (process != null) {
       process.pause(ms);
+      process.lag(4 * ms, ms % 2 * 20_000); // Half of the machines that pause stay slow.
     }
   }
 

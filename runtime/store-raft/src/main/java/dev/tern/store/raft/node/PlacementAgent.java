@@ -173,6 +173,7 @@ public final class PlacementAgent {
             holdings.ready(),
             draining,
             holdings.checkDisk().failing(),
+            loop.lagMicros(),
             holdings.led(),
             followed.version()));
   }
@@ -246,9 +247,8 @@ public final class PlacementAgent {
         recordSpread(group, view.spreadIndex());
         return;
       }
-      PlacementPlan plan =
-          new PlacementPlan(
-              view, true, directoryPlanner.plan(view.leaderLast(), topology, loop.millis()), null);
+      List<Address> wanted = directoryPlanner.plan(view.leaderLast(), topology, loop.millis());
+      PlacementPlan plan = new PlacementPlan(view, true, wanted, directoryPlanner.successor(view));
       directoryPlan = plan;
       holdings.carryOut(group, plan);
     }

@@ -5,6 +5,7 @@ import dev.tern.core.directory.Standby;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.directory.Topology.Standing;
 import dev.tern.core.port.Address;
+import dev.tern.store.raft.wire.GroupView;
 import dev.tern.store.raft.wire.PlacementPlan;
 import dev.tern.store.raft.wire.StoreMessage.Offer;
 import java.util.Collection;
@@ -17,6 +18,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Plans the directory's members, on its leader. They are spread evenly over the active regions, and
@@ -80,6 +82,21 @@ public final class DirectoryPlanner {
           "a plan moves several members");
     }
     return wanted;
+  }
+
+  /** The member that should take over from a slow leader, in its own region if there is one. */
+  public @Nullable Address successor(GroupView view) {
+    if (!(view.leader() instanceof Address leader) || !isSlow(leader)) {
+      return null;
+    }
+    return view.members().stream()
+        .filter(it -> isUsable(it) && !isSlow(it))
+        .min(Comparator.comparing(it -> !it.region().equals(leader.region())))
+        .orElse(null);
+  }
+
+  private boolean isSlow(Address member) {
+    return offers.get(member.region()) instanceof Heard it && it.offer().slow().contains(member);
   }
 
   /** How many members the directory should have, in regions that have so many nodes each. */

@@ -21,7 +21,7 @@ import java.util.stream.Stream;
 /**
  * Plans a region's groups from its nodes' reports. It runs wherever group 0 is led. In order of
  * urgency it replaces members that are gone, draining or failing, brings groups up to three,
- * spreads each over zones, evens out replicas, and evens out leaders. A node receives one new
+ * spreads each over zones, evens out replicas, and evens out leaders. Beside all that, it takes leadership from slow nodes. A node receives one new
  * replica at a time.
  */
 public final class RegionPlanner {
@@ -91,6 +91,7 @@ public final class RegionPlanner {
       if (receiving.isEmpty() && Arrays.stream(plans).allMatch(it -> it.successor() == null)) {
         tidy(shortlist(usable.stream().filter(allowed.negate()).toList()));
       }
+      steadyPlans().forEach(this::relieveSlowLeader);
     }
     return List.of(plans);
   }
@@ -112,8 +113,9 @@ public final class RegionPlanner {
         directoryMembers.stream()
             .filter(node -> node.region().equals(region) && roster.unwanted(node))
             .toList();
+    List<Address> slow = directoryMembers.stream().filter(roster::slow).toList();
     return roster.settled() || !usable.isEmpty()
-        ? Optional.of(new Offer(region, usable, unwanted, spreadIndex))
+        ? Optional.of(new Offer(region, usable, unwanted, slow, spreadIndex))
         : Optional.empty();
   }
 
@@ -168,6 +170,16 @@ public final class RegionPlanner {
     }
   }
 
+  private void relieveSlowLeader(PlacementPlan plan) {
+    if (plan.view().leader() instanceof Address leader && roster.slow(leader)) {
+      plan.view().members().stream()
+          .filter(node -> roster.usable(node) && !roster.slow(node))
+          .min(roster.soundestFirst())
+          .ifPresent(
+              node -> plans[plan.group()] = new PlacementPlan(plan.view(), true, plan.wanted(), node));
+    }
+  }
+
   private void spreadLeaders() {
     Map<Address, Integer> led = new HashMap<>();
     steadyPlans().forEach(plan -> led.merge(plan.view().leader(), 1, Integer::sum));
@@ -176,7 +188,7 @@ public final class RegionPlanner {
     for (PlacementPlan plan : healthyPlans().reversed()) {
       Address idlest =
           plan.view().members().stream()
-              .filter(node -> !roster.cold(node))
+              .filter(node -> !roster.cold(node) && roster.sound(node))
               .min(fewestLed)
               .orElse(null);
       if (idlest != null

@@ -1,5 +1,6 @@
 package dev.tern.store.raft.placement;
 
+import dev.tern.core.cluster.SlowNodes;
 import dev.tern.core.port.Address;
 import dev.tern.store.raft.wire.StoreMessage.Report;
 import java.util.Comparator;
@@ -21,6 +22,7 @@ final class StoreNodes {
   static final long FRESH_MS = 3000;
 
   private final Map<Address, Heard> nodes = new HashMap<>();
+  private final SlowNodes speeds = new SlowNodes();
   private final long startedAtMs;
   private final long replaceAfterMs;
   private long nowMs;
@@ -37,11 +39,13 @@ final class StoreNodes {
     boolean wasAway = atMs - (last == null ? startedAtMs : last.atMs()) > FRESH_MS;
     long coldUntilMs = wasAway ? atMs + COLD_MS : last == null ? atMs : last.coldUntilMs();
     nodes.put(report.node(), new Heard(report, atMs, wellAtMs, coldUntilMs));
+    speeds.heard(report.node(), report.lagMicros(), atMs);
   }
 
   void advance(long toMs) {
     nowMs = toMs;
     nodes.keySet().removeIf(this::gone);
+    speeds.judge(nowMs);
   }
 
   /** Whether every node that lives has had time to report. */
@@ -62,6 +66,22 @@ final class StoreNodes {
   /** Whether it has lately started or returned, so that a group that it led would stall with it. */
   boolean cold(Address node) {
     return nodes.get(node) instanceof Heard heard && nowMs < heard.coldUntilMs();
+  }
+
+  boolean slow(Address node) {
+    return speeds.state(node) == SlowNodes.State.SLOW;
+  }
+
+  /** Whether it is not slow, and has not just been. */
+  boolean sound(Address node) {
+    return speeds.state(node) == SlowNodes.State.SOUND;
+  }
+
+  /** Puts first the node that a slow leader should hand over to. */
+  Comparator<Address> soundestFirst() {
+    return Comparator.comparing(speeds::state)
+        .thenComparing(this::cold)
+        .thenComparingDouble(speeds::usualLagMicros);
   }
 
   /** Whether its replicas should be made anew elsewhere. */

@@ -38,12 +38,14 @@ public sealed interface StoreMessage extends Message {
               in.readBoolean(),
               in.readBoolean(),
               in.readBoolean(),
+              in.readVarInt(),
               in.readList(GroupView::read),
               in.readLong());
       case Layout.TAG -> new Layout(in.readLong(), in.readList(PlacementPlan::read));
       case Offer.TAG ->
           new Offer(
               in.readString(),
+              in.readList(Address::read),
               in.readList(Address::read),
               in.readList(Address::read),
               in.readVarLong());
@@ -166,6 +168,7 @@ public sealed interface StoreMessage extends Message {
       boolean ready,
       boolean draining,
       boolean diskFailing,
+      int lagMicros,
       List<GroupView> led,
       long layoutVersion)
       implements StoreMessage {
@@ -175,7 +178,7 @@ public sealed interface StoreMessage extends Message {
     public void write(Output out) {
       node.write(out.writeByte(TAG));
       out.writeString(zone).writeBoolean(ready).writeBoolean(draining).writeBoolean(diskFailing);
-      out.writeList(led, GroupView::write).writeLong(layoutVersion);
+      out.writeVarLong(lagMicros).writeList(led, GroupView::write).writeLong(layoutVersion);
     }
   }
 
@@ -194,9 +197,10 @@ public sealed interface StoreMessage extends Message {
    *
    * @param usable a few nodes that could hold a replica, best first
    * @param unwanted members of the directory that are draining or gone
+   * @param slow members that are much slower than the rest of their region
    * @param spreadIndex {@link GroupView#spreadIndex} of the last plan that the region was told
    */
-  record Offer(String region, List<Address> usable, List<Address> unwanted, long spreadIndex)
+  record Offer(String region, List<Address> usable, List<Address> unwanted, List<Address> slow, long spreadIndex)
       implements StoreMessage {
     static final int TAG = 8;
 
@@ -205,6 +209,7 @@ public sealed interface StoreMessage extends Message {
       out.writeByte(TAG).writeString(region);
       out.writeList(usable, Address::write)
           .writeList(unwanted, Address::write)
+          .writeList(slow, Address::write)
           .writeVarLong(spreadIndex);
     }
   }

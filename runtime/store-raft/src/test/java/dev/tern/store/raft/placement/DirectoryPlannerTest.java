@@ -8,6 +8,7 @@ import dev.tern.core.directory.Topology.Region;
 import dev.tern.core.directory.Topology.Standing;
 import dev.tern.core.port.Address;
 import dev.tern.core.schema.SchemaHistory;
+import dev.tern.store.raft.wire.GroupView;
 import dev.tern.store.raft.wire.StoreMessage.Offer;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -25,6 +26,7 @@ class DirectoryPlannerTest {
   private final Set<String> cutOff = new HashSet<>();
   private final Set<Address> gone = new HashSet<>();
   private List<Address> members = nodes("a").toList();
+  private List<Address> slow = List.of();
   private long nowMs;
 
   @Test
@@ -90,6 +92,23 @@ class DirectoryPlannerTest {
     assertThat(members).doesNotContainAnyElementsOf(gone);
   }
 
+  @Test
+  void hasASlowLeaderHandOverWithinItsRegionOrElseAbroad() {
+    Stream.of("a", "b", "c").forEach(this::join);
+    List<Address> pair = members.stream().filter(it -> it.region().equals("b")).toList();
+    GroupView view = new GroupView(GroupView.DIRECTORY, 1, pair.getFirst(), members);
+    assertThat(planner.successor(view)).isNull();
+
+    slow = List.of(pair.getFirst());
+    settle();
+    assertThat(planner.successor(view)).isEqualTo(pair.getLast());
+
+    slow = pair;
+    cutOff.add("a");
+    settle();
+    assertThat(planner.successor(view)).extracting(Address::region).isEqualTo("c");
+  }
+
   private List<String> join(String name) {
     regions.add(new Region(regions.size() + 1, name, Standing.ACTIVE, 0, List.of()));
     return settle();
@@ -107,7 +126,7 @@ class DirectoryPlannerTest {
         if (!cutOff.contains(region.name())) {
           List<Address> usable = nodes(region.name()).filter(node -> !gone.contains(node)).toList();
           List<Address> unwanted = nodes(region.name()).filter(gone::contains).toList();
-          planner.heard(new Offer(region.name(), usable, unwanted, 0), nowMs);
+          planner.heard(new Offer(region.name(), usable, unwanted, slow, 0), nowMs);
         }
       }
       members = planner.plan(members, new Topology(1, regions, SchemaHistory.NONE), nowMs);

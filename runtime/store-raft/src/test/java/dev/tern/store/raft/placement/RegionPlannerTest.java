@@ -29,6 +29,7 @@ class RegionPlannerTest {
   private final Set<Node> failing = new HashSet<>();
   private final List<GroupView> groups = new ArrayList<>();
   private final Set<Address> unlisted = new HashSet<>();
+  private final Set<Address> slow = new HashSet<>();
   private List<PlacementPlan> lastPlans = List.of();
   private RegionPlanner planner;
   private long nowMs;
@@ -78,6 +79,38 @@ class RegionPlannerTest {
 
     runSeconds(20);
     assertThat(share(groups.stream().map(GroupView::leader)).getMax()).isEqualTo(3);
+  }
+
+  @Test
+  void takesAllLeadershipFromASlowNodeAndGivesItBackOnlyOnceItHasRecovered() {
+    found(3, 9);
+    runSeconds(20);
+    slow.add(node(0).address());
+
+    runSeconds(2);
+    for (int second = 0; second < 45; second++) {
+      assertThat(groups).noneMatch(group -> node(0).address().equals(group.leader()));
+      if (second == 30) {
+        slow.clear();
+      }
+      runSeconds(1);
+    }
+
+    runSeconds(15);
+    assertThat(share(groups.stream().map(GroupView::leader)).getMax()).isEqualTo(3);
+    assertThat(moves).isZero();
+  }
+
+  @Test
+  void leavesLeadersAloneWhenAllNodesAreSlow() {
+    found(3, 3);
+    runSeconds(20);
+    List<Address> leaders = groups.stream().map(GroupView::leader).toList();
+    live.forEach(node -> slow.add(node.address()));
+
+    runSeconds(9);
+
+    assertThat(groups).extracting(GroupView::leader).isEqualTo(leaders);
   }
 
   @Test
@@ -211,6 +244,7 @@ class RegionPlannerTest {
                 true,
                 draining.contains(node),
                 failing.contains(node),
+                slow.contains(node.address()) ? 20_000 : 200,
                 led,
                 0),
             nowMs);
