@@ -19,9 +19,9 @@ import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.IntSupplier;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +41,7 @@ public final class Transport implements AutoCloseable {
 
   /** A guest shares it, since what the two do is joined within the process. */
   final CutNumber cutNumber;
+
   volatile IntSupplier lagMicros = () -> 0;
 
   private final TransportSettings settings;

@@ -155,7 +155,9 @@ final class Balancer {
     scales.limitGains();
     setAside = scales.setAside();
     int step = Math.ceilDiv(Limits.SHARDS, hosts.size() * ROUNDS_PER_SHARE);
-    if (!evacuation.step(scales, groups.getAsInt(), nowMs) && !sendHome(scales, step) && !clearAroundHotShards(scales, 2 * step)) {
+    if (!evacuation.step(scales, groups.getAsInt(), nowMs)
+        && !sendHome(scales, step)
+        && !clearAroundHotShards(scales, 2 * step)) {
       level(scales, step);
     }
   }

@@ -31,7 +31,9 @@ final class Evacuation {
   /** Nodes whose lags are nearer than this are equally sound. */
   private static final int LAG_STEP_MICROS = 50;
 
-  /** A busy shard may be what makes its machine slow, so each move soon after another waits more. */
+  /**
+   * A busy shard may be what makes its machine slow, so each move soon after another waits more.
+   */
   private static final long BUSY_STAY_MS = 10_000;
 
   private static final long LONGEST_BUSY_STAY_MS = 320_000;

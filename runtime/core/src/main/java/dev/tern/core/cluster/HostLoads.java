@@ -12,7 +12,8 @@ import java.util.stream.IntStream;
 /**
  * A {@link AssignmentDraft} weighed: what each host carries, kept true as shards are moved. Hosts
  * are named by their position in the list of those that may take shards. The <em>pool</em> is all
- * of them but those set aside for one hot shard, and those <em>shunned</em> because their node is or was just slow.
+ * of them but those set aside for one hot shard, and those <em>shunned</em> because their node is
+ * or was just slow.
  */
 final class HostLoads {
   /**
@@ -93,8 +94,7 @@ final class HostLoads {
       return; // Of two hot shards on one loop, the cooler is sent away with the rest.
     }
     pinned[shard] = true;
-    if ((wasSetAside || condition(owner).pressed())
-        && poolSize > Math.max(2, hosts.size() / 2)) {
+    if ((wasSetAside || condition(owner).pressed()) && poolSize > Math.max(2, hosts.size() / 2)) {
       setAside[owner] = true;
       poolSize--;
       poolLoad -= weight(shard);

@@ -59,8 +59,7 @@ final class SlowMachineTest {
 
     slow.lag(SLOW_MICROS);
 
-    world.throughout(
-        60_000, () -> hosts(nodes).stream().allMatch(it -> it.carriedPerS() < 22_000));
+    world.throughout(60_000, () -> hosts(nodes).stream().allMatch(it -> it.carriedPerS() < 22_000));
     assertThat(slow.shards()).hasSizeBetween(160, 200);
   }
 

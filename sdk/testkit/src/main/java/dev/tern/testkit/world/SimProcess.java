@@ -102,7 +102,9 @@ public final class SimProcess {
     lag(ms, READINGS_A_LAG * nanosAReading / 1000);
   }
 
-  /** Has its loops report a {@linkplain Loop#lagMicros lag} for a while, and changes nothing else. */
+  /**
+   * Has its loops report a {@linkplain Loop#lagMicros lag} for a while, and changes nothing else.
+   */
   public void lag(long ms, long micros) {
     lagsUntilNanos = world.nanos() + ms * World.MS;
     lagMicros = Math.clamp(micros, 0, Integer.MAX_VALUE);

@@ -21,8 +21,8 @@ import java.util.stream.Stream;
 /**
  * Plans a region's groups from its nodes' reports. It runs wherever group 0 is led. In order of
  * urgency it replaces members that are gone, draining or failing, brings groups up to three,
- * spreads each over zones, evens out replicas, and evens out leaders. Beside all that, it takes leadership from slow nodes. A node receives one new
- * replica at a time.
+ * spreads each over zones, evens out replicas, and evens out leaders. Beside all that, it takes
+ * leadership from slow nodes. A node receives one new replica at a time.
  */
 public final class RegionPlanner {
   private static final int OFFERED_NODES = 5;
@@ -176,7 +176,8 @@ public final class RegionPlanner {
           .filter(node -> roster.usable(node) && !roster.slow(node))
           .min(roster.soundestFirst())
           .ifPresent(
-              node -> plans[plan.group()] = new PlacementPlan(plan.view(), true, plan.wanted(), node));
+              node ->
+                  plans[plan.group()] = new PlacementPlan(plan.view(), true, plan.wanted(), node));
     }
   }
 

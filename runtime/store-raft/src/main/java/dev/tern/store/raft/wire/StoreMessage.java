@@ -200,7 +200,12 @@ public sealed interface StoreMessage extends Message {
    * @param slow members that are much slower than the rest of their region
    * @param spreadIndex {@link GroupView#spreadIndex} of the last plan that the region was told
    */
-  record Offer(String region, List<Address> usable, List<Address> unwanted, List<Address> slow, long spreadIndex)
+  record Offer(
+      String region,
+      List<Address> usable,
+      List<Address> unwanted,
+      List<Address> slow,
+      long spreadIndex)
       implements StoreMessage {
     static final int TAG = 8;
 
