@@ -20,6 +20,7 @@ import dev.tern.core.cluster.Routes;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Network;
+import java.time.Duration;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +32,7 @@ public final class Caller implements Tern {
   private static final Answer TOO_MANY =
       new Answer.Refused(
           Answer.Cause.OVERLOADED, "this caller has too many calls open; let some end first");
-  private static final int MOST_WATCHES = 1 << 17;
+  private static final int MOST_WATCHES = 1 << 18;
   private static final Answer TOO_MANY_WATCHES =
       new Answer.Refused(Answer.Cause.OVERLOADED, "this caller has too many watches; close some");
   private static final Answer CLOSED =
@@ -66,7 +67,9 @@ public final class Caller implements Tern {
     this.watched = new WatchedUpdates(loop, routes, courier, settings.deadlineMs());
     this.numbered = new NumberedUpdates(loop, routes, courier, watched, settings.maxTentative());
     this.ownStream = new UpdateStream(loop, numbered.client(), false);
-    this.watches = new ClientWatches(loop, routes, courier, (query, then) -> query(query, 0, then));
+    this.watches =
+        new ClientWatches(
+            loop, network, routes, courier.renewals, (query, then) -> query(query, 0, then));
     // In a turn of its own, because a doubt voiced in the middle of a call may change the routes.
     routes.onChange(() -> loop.execute(this::routesChanged));
     network.onDisconnect(
@@ -247,6 +250,15 @@ public final class Caller implements Tern {
     return watch(query, WatchCursor.START, change -> PendingCall.tell(listener, change.answer()));
   }
 
+  @Override
+  public Runnable watch(Request query, Duration every, Consumer<Answer> listener) {
+    Runnable stop = watch(query, listener);
+    if (stop instanceof OpenWatch it) {
+      it.restBetweenValues(every.toMillis());
+    }
+    return stop;
+  }
+
   /**
    * Resumes a watch after a mark. All listeners to one query are given the same object for a
    * change, so that they can share its encoding. They must not throw.
@@ -301,7 +313,7 @@ public final class Caller implements Tern {
           it.run()
               .forEach((id, end) -> watched.receive(new CallMessage.Verdict(it.actor(), id, end)));
       case CallMessage.Change change -> watches.receive(change);
-
+      case CallMessage.Renewed renewed -> watches.receive(renewed);
       default -> {}
     }
   }

@@ -8,6 +8,7 @@ import dev.tern.core.activation.Activations;
 import dev.tern.core.copy.InheritedReceipts;
 import dev.tern.core.effects.DeadLetterIndex;
 import dev.tern.core.effects.EffectsContext;
+import dev.tern.core.effects.PresenceHolds;
 import dev.tern.core.effects.ReminderIndex;
 import dev.tern.core.link.Backoff;
 import dev.tern.core.link.ShardMessage;
@@ -18,6 +19,7 @@ import dev.tern.core.link.ShardMessage.Release;
 import dev.tern.core.schema.Catalog;
 import dev.tern.core.sequencer.Sequencer;
 import dev.tern.core.shard.CallAttempt;
+import dev.tern.core.shard.HostStats;
 import dev.tern.core.shard.PendingWork;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.ShardClock;
@@ -65,7 +67,13 @@ public final class Ownership {
     this.claims = new ShardClaims(shard);
     this.transfers = new HandoverProtocol(shard);
     this.forwarding = new CallForwarder(shard, this, transfers);
-    this.post = new EffectsContext(shard, catalog, caller, new ReminderIndex(shard, this::ring));
+    this.post =
+        new EffectsContext(
+            shard,
+            catalog,
+            caller,
+            new ReminderIndex(shard, this::ring),
+            new PresenceHolds(shard, actor -> visit(actor, OwnershipRecord::reviewLeases)));
     if (catalog.hasEffects() || shard.host().cluster().topology().schemas().hadEffects()) {
       post.alarms().resume();
     }
@@ -77,6 +85,10 @@ public final class Ownership {
 
   public ShardClaims claims() {
     return claims;
+  }
+
+  public PresenceHolds holds() {
+    return post.holds();
   }
 
   public DeadLetterIndex deadLetters() {
@@ -97,6 +109,11 @@ public final class Ownership {
     ActorId actor = attempt.call().actor();
     OwnershipRecord home = homes.activate(typeOf(actor), actor);
     home.submit(attempt, () -> home.call(attempt));
+  }
+
+  /** Whether the actor is here and awake, which costs nothing to find out. */
+  public boolean isAwakeHere(ActorId actor) {
+    return homes.active(actor) instanceof OwnershipRecord home && home.loaded() && home.occupied();
   }
 
   /** Tells the region that is believed to have the actor, or 0 if none is known. */
@@ -137,8 +154,10 @@ public final class Ownership {
       case ShardMessage.Glance it ->
           visitInTurn(from, it, home -> transfers.receive(home, from, it));
       case Release it when it.atCopy() ->
-          release(it, StoreKeys.memory(it.actor(), shard.host().cluster().region(), it.id()));
-      case Release it -> visit(it.actor(), home -> release(home, it));
+          shard
+              .outcomes()
+              .release(StoreKeys.memory(it.actor(), shard.host().cluster().region(), it.id()));
+      case Release it -> release(from, it);
       case Bequest it -> inherit(from, it);
       case Bequeathed it -> {
         LongConsumer then = bequests.remove(it.ticket());
@@ -304,18 +323,32 @@ public final class Ownership {
     shard.host().chores().add(delivery);
   }
 
-  private void release(OwnershipRecord home, Release it) {
-    if (home.occupied()) {
-      release(it, StoreKeys.outcome(it.actor(), home.location().era(), it.id()));
-    } else if (home.region() != 0 && it.hopsLeft() > 0) {
-      shard.send(home.region(), it.forwarded());
+  private void release(int from, Release it) {
+    if (shard.outcomes().awaited().remove(it.actor(), it.id())) {
+      shard.host().stats().add(HostStats.Event.OUTCOME_RELEASED);
+      notePartnerAbroad(from, it);
+    } else {
+      visit(it.actor(), home -> release(home, from, it));
     }
   }
 
-  private void release(Release it, byte[] key) {
-    shard.outcomes().release(key);
-    if (it.updatedBy() instanceof ActorId partner) {
-      TaskPartner.keep(shard, it.actor(), partner);
+  private void release(OwnershipRecord home, int from, Release it) {
+    if (home.occupied()) {
+      home.release(it.id());
+      notePartnerAbroad(from, it);
+    } else if (home.region() != 0 && it.hopsLeft() > 0) {
+      shard.send(home.region(), it.forwarded());
+      if (from == shard.host().cluster().region() && it.updatedBy() instanceof ActorId other) {
+        long nowMs = shard.host().regionClock().nowMs();
+        new TaskPartner(other, it.actor(), home.region(), nowMs).keepIn(shard, it.actor());
+      }
+    }
+  }
+
+  private void notePartnerAbroad(int from, Release it) {
+    if (from != shard.host().cluster().region() && it.updatedBy() instanceof ActorId other) {
+      long nowMs = shard.host().regionClock().nowMs();
+      new TaskPartner(it.actor(), other, from, nowMs).keepIn(shard, it.actor());
     }
   }
 

@@ -32,7 +32,7 @@ final class RollbackDetector implements ShardWitnesses {
   private final RemoteNotes notes;
 
   private @Nullable Runnable opening;
-  private CommitMark heldByMost = CommitMark.NONE;
+  private CommitMark heldApart = CommitMark.NONE;
   private long askedAtMs;
   private long quorumAtMs = Long.MAX_VALUE;
   private boolean consulted;
@@ -257,16 +257,24 @@ final class RollbackDetector implements ShardWitnesses {
     }
   }
 
+  /** A database that lacks this epoch's batches fails its reads, and passes its fence checks. */
+  @Override
+  public void readFailed() {
+    if (local.ofDatabase() && history.committed().epoch() == shard.epoch() && !contradicted) {
+      shard.put(StoreKeys.othersMarks(), othersMarks().value());
+    }
+  }
+
   /** A shard that is not trusted confirms nothing, and its store may be an old one. */
   @Override
   public CommitMark unwitnessed(long sequence) {
     CommitMark mark = history.through(sequence);
-    return trusted && !contradicted && mark.isAfter(heldByMost) ? mark : CommitMark.NONE;
+    return trusted && !contradicted && mark.isAfter(heldApart) ? mark : CommitMark.NONE;
   }
 
   @Override
   public void witnessed(CommitMark mark) {
-    heldByMost = heldByMost.orLater(mark);
+    heldApart = heldApart.orLater(mark);
   }
 
   @Override
