@@ -139,7 +139,7 @@ final class ClusterDiagnosis {
         .filter(it -> it.state() == Node.State.READY)
         .flatMap(it -> it.waitingFor().stream())
         .distinct()
-        .forEach(it -> add(WARNING, "In " + region + ": " + it, "TernRegionUnreachable"));
+        .forEach(it -> add(WARNING, "In " + region + ": " + it, runbookOf(it)));
     for (Node node : report.nodes()) {
       for (Replica replica : node.replicas()) {
         // A node that is not ready says so itself. The directory's replica does not count for that.
@@ -351,6 +351,10 @@ final class ClusterDiagnosis {
 
   private boolean outOfSight(String address) {
     return live.stream().anyMatch(it -> it.report() == null && address.startsWith(it.name() + "/"));
+  }
+
+  private static String runbookOf(String warning) {
+    return warning.endsWith(NodeReport.IS_SLOW) ? "TernCallsSlow" : "TernRegionUnreachable";
   }
 
   private void name(Report report, Node.State state, String opening, String runbook) {

@@ -27,8 +27,9 @@ record NodeReport(
     int storeGroups,
     @Nullable ShippingLag shipping) {
 
-  private static final String SLOW =
-      "%s waits for a core much longer than its peers do, so its work is moved off it: check its machine";
+  /** Follows the name of a slow node. */
+  static final String IS_SLOW =
+      " waits for a core much longer than its peers do, so its work is moved off it: check its machine";
 
   NodeReport(
       ClusterOverview.Node node,
@@ -55,7 +56,7 @@ record NodeReport(
     Stream<String> ofDirectory =
         loops.stream().map(it -> it.view().directoryWait()).filter(it -> !it.isEmpty()).limit(1);
     Stream<String> ofMachines =
-        loops.stream().flatMap(it -> it.view().slowNodes().stream()).map(SLOW::formatted);
+        loops.stream().flatMap(it -> it.view().slowNodes().stream()).map(it -> it + IS_SLOW);
     return Stream.of(ofStore, ofDirectory, ofMachines).flatMap(it -> it).distinct().toList();
   }
 

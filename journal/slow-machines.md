@@ -1,0 +1,60 @@
+# Work leaves a slow machine
+
+## The problem
+
+[At full size](where-time-goes.md) a fifth of the machines were short of CPU at any time, for half a minute to five minutes each. They kept their shards, the hot lobby's copy and their groups' leadership.
+Tern acted only once a host could not commit for 2.5 s.
+
+## What to judge by
+
+| signal | verdict |
+| --- | --- |
+| Steal | It misses a CPU quota, a neighbour in the same machine and a stopped process. |
+| How late a loop's timers are | A loop is late for its own work too, so the hot shard would be chased from node to node. |
+| A host's commit times | A slow leader makes all of its hosts look slow. |
+| Sync times | Followers commit without their leader's disk, and a leader whose syncs take 100 ms hands over already. Not added. |
+| **How late the machine wakes a thread that only sleeps** | Kept. The `StallMonitor` had such a thread, and the full-size run had recorded it. |
+
+The **lag** is the mean lateness of that thread's 10 ms ticks, counting only stalls of 5 ms or more that no collection explains. Of five windows of a second the median counts, so one pause does not.
+These are 934 periods of 10 s from the 45 servers of that run, which had six cores each.
+
+| cores stolen, from | 0 | 0.5 | 1 | 1.5 | 2 | 2.5 | 3 | 3.5 | 4 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| periods | 463 | 155 | 89 | 55 | 36 | 41 | 30 | 21 | 44 |
+| median lag, ms | 0 | 0.03 | 0.11 | 0.27 | 0.52 | 1.1 | 1.6 | 2.1 | 4.7 |
+| median of the host's mean commit, ms | 16 | 18 | 23 | 29 | 34 | 49 | 60 | 80 | 153 |
+
+**We first guessed a limit of 2 ms,** which would have caught only the worst 7% of those periods. It is 0.3 ms above twice the region's median, about where commits take twice as long.
+
+## The design
+
+`SlowNodes` is the one judge. The coordinator feeds one from heartbeats, and each store's planner another from its nodes' reports, so a guest store and a region without hosts need nothing more.
+A node is sound, slow or recovering, and at least half are always sound.
+
+- **Leadership** goes by the successor that plans already had. The directory's planner is told of slow members in each region's offer.
+- **Shards** are lent by `Evacuation`, a step of the balancer's round. They go to loops that commit to their group already, while one of those is under 55% busy, since each further group costs a loop a commit in every beat.
+  A taker gains at twice the pace of its `Headroom`, and by a third of what it lacks of 70% busy, because its word on that is up to three rounds old.
+- **The way back** is that of a node that returns: [only as far as it is needed](moving-on-demand.md), after 20 to 160 s.
+
+Two faults of the first draft showed in virtual time. When all machines slowed at once, the first to report it lost its shards, so a node must now stand out for 1.5 s.
+And two more bytes in each heartbeat put a deputy of 200 hosts over its budget, so they ride on one heartbeat a second.
+
+## On real processes
+
+Three nodes and the generator shared four cores of a busy machine, with `players.toml` at 10,000 calls a second and syncs of 1 ms. The node that led both groups was stopped for 30 ms of every 50.
+These are the percentages of calls on time, in one run each. Both runs kept every promise.
+
+| seconds from the first stop | before it | 0 to 5 | to 10 | to 15 | to 20 | to 25 | to 30 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| without | 99.7 | 67 | 48 | 52 | 49 | 48 | 49 |
+| with | 98.3 | 60 | 47 | 84 | 82 | 74 | 91 |
+
+The node was named after 4 s, had handed over both groups after 5, and served no call after 9. Its lag was 10 to 12 ms, and its peers' at most 0.2.
+
+## Still missed
+
+- The limits were chosen from the full-size run's record, but no run at that size has had them.
+- Replicas stay. Two slow members still slow their group, though they now have less else to do. A copy of a replica takes longer than most spells.
+- The coordinator stays on a slow node, and so do a slow node's duties as a witness and its HTTP connections.
+- A new coordinator or planner forgets which nodes were recovering.
+- The simulator reports a lag for a starved or paused process. It does not derive one from its turns.
