@@ -32,12 +32,14 @@ The *starting design* that some pages depart from was a plan made before the cod
 - [Dated calls](dated-calls.md)
 - [The region's clock](region-clock.md)
 - [Checking the directory after a cold start](directory-check.md)
+- [A directory that bears any two machines](directory-members.md)
 - [Fencing a region before it is replaced](fence.md)
 - [One way back in time](one-way-back.md)
 - [Unfinished tasks: the shard sees them to their end](unfinished-tasks.md)
 - [What a tentative answer waits for](neighbour-memory.md)
 - [Credit, receipt and the throttle](credit.md)
 - [Results are stored where they are wanted](results-ahead.md)
+- [A backlog's results are written once](results-written-once.md)
 - [Going round a cut link](detours.md)
 - [Finding actors and taking backups while a region is away](absent-regions.md)
 - [Trades](trades.md)
@@ -53,6 +55,7 @@ The *starting design* that some pages depart from was a plan made before the cod
 - [The guard for a returning replica, and elections](replica-guard.md)
 - [Disks that rot, fill and fail: parity, scrubbing and last copies](disks.md)
 - [The other regions as witnesses of a store](witnesses.md)
+- [A commit waits for its witnesses](witnessed-commits.md)
 - [Identities, founding on purpose, and accepting a loss](identity.md)
 - [PostgreSQL as a second store](postgres.md)
 - [Backup, restore and upgrades](recovery.md)
@@ -70,9 +73,12 @@ The *starting design* that some pages depart from was a plan made before the cod
 - [Incremental backups](incremental-backups.md)
 - [A spare follower](spare-follower.md)
 - [Shipping logs to a standby, on real nodes](standby-shipping.md)
+- [A standby logs, and one replica folds](late-folding.md)
+- [Writing and reading each byte fewer times](bytes-at-home.md)
 
 ## Speed, and speed under faults
 
+- [Where the time goes at full size](where-time-goes.md)
 - [The baseline](baseline.md)
 - [The tail: why 5% of calls were late when the CPU was mostly idle](tail-latency.md)
 - [The peak: what a call costs when each node sees few](peak.md)

@@ -4,7 +4,7 @@ What has been measured, missed and not run since `c06151e8`. [The known issues](
 
 ## Next
 
-1. What attacks on the new protocols showed: E8001 to E8010, and B8001 to B8005. None has had a fix. E8004 and E8008 came with the new code for tasks and first reads. Their tests are in [two](unlanded-task-attacks.diff) [patches](unlanded-backup-attacks.diff).
+1. What attacks on the new protocols showed: E8001 to E8010, and B8001 to B8005. None has had a fix. E8004 and E8008 came with the new code for tasks and first reads.
 2. The other losses and wrong answers of the known issues. Each has [a fix left to try](replaced-tests.md#is-a-fix-left-to-try). No speed work starts before these two.
 3. The directory, and then the peak, the lobby and the players. None is begun.
 
