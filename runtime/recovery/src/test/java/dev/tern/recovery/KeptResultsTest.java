@@ -81,6 +81,52 @@ final class KeptResultsTest {
     assertEachHasItsResult("east");
   }
 
+  @Test
+  void theyGoToAnHeirThatIsTheSequencerThoughTheLeaverCrashes() {
+    confirmBacklog();
+    drill.region("east").nodes().getFirst().requestLeave("west");
+    assertThat(drill.world.runUntil(() -> drill.region("east").is(Standing.LEAVING), 9000))
+        .isTrue();
+    drill.region("east").nodes().forEach(SimNode::crash);
+    drill.region("east").nodes().forEach(SimNode::start);
+    assertThat(drill.world.runUntil(() -> drill.region("east").is(Standing.LEFT), 60_000)).isTrue();
+    drill.region("east").destroy();
+    drill.world.runForMs(3000);
+
+    assertEachHasItsResult("west");
+  }
+
+  @Test
+  void theyOutliveTheSequencersLeave() {
+    confirmBacklog();
+    drill.region("west").nodes().getFirst().requestLeave("east");
+    assertThat(drill.world.runUntil(() -> drill.region("west").is(Standing.LEFT), 60_000)).isTrue();
+    drill.region("west").destroy();
+
+    assertEachHasItsResult("east");
+  }
+
+  @Test
+  void andADeploy() {
+    confirmBacklog();
+    drill.deploy(MultiProbeType.INSTANCE);
+
+    assertEachHasItsResult("east");
+  }
+
+  @Test
+  void aRestoreOfTheirRegionAloneRepeatsNoUpdate() {
+    confirmBacklog();
+    BackupFolder backup = drill.backUpAtOnce(folder);
+    drill.region("east").destroy();
+    drill.declareLost("east");
+    drill.restore("south", backup);
+    drill.world.runForMs(20_000);
+
+    assertThat(drill.confirm("west", MultiProbeRef.Requests.look("lobby")))
+        .isEqualTo(LongStream.rangeClosed(0, UPDATES).boxed().toList());
+  }
+
   private void confirmBacklog() {
     drill.confirm("west", MultiProbeRef.Requests.append("lobby", 0, 0));
     drill.confirm("east", MultiProbeRef.Requests.look("lobby"));
