@@ -45,9 +45,11 @@ A page is 128 KiB, and is read twice: once to warm the caches, and once under th
 
 In [the whole peak](where-time-goes.md), Virginia was the nearest region to both Frankfurt and Oregon. Its guests filled its disks, and its own replicas failed with them.
 
-**A region counts as 120 ms further for each other copy that it holds.** Every region weighs that by itself, in its first minute and whenever it must choose again. Each move lowers one sum that all share, so they come to rest.
+**A region counts as 40 ms further for each other copy that it holds.** Every region weighs that by itself, in its first minute and whenever it must choose again. Each move lowers one sum that all share, so they come to rest.
 The best assignment of all would need every pair's distance in one place. Regions have only their own.
-The price falls on one region: Oregon's standby is now 150 ms away, where it was 70, and its marked updates and effects abroad wait that much longer.
+
+It was 120 ms at first, which gave each of the peak's regions one standby. But Oregon's was then 150 ms away, where it had been 70, and its marked updates and effects abroad waited that much longer.
+Even with [early messages](early-messages.md), a payout between Oregon and Sydney would by arithmetic take 390 ms of the 366 that the peak allows. So Virginia holds two again, and needs the disk for them.
 
 **A guest gives way** while its node has less free disk than a reserve for the node's own store. The node says so to the members of each group that it holds, and their leaders refuse rows, as if they were away.
 

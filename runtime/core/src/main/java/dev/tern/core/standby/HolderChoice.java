@@ -27,8 +27,11 @@ record HolderChoice(
   private static final long ANSWERING_MS = 1500;
   private static final long LEAST_GAIN_MS = 5;
 
-  /** A region bears up to so much more round trip, to spare another's disks a further copy. */
-  private static final long SHARING_MS = 120;
+  /**
+   * A region bears up to so much more round trip, to spare another's disks a further copy. More
+   * would make its tasks abroad late; see journal/standby-shipping.md.
+   */
+  private static final long SHARING_MS = 40;
 
   /** No healthy link is silent for so long. */
   private static final long SUSPECT_MS = 800;

@@ -11,7 +11,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each seed draws other distances between five regions. */
 class SpreadTest {
-  private static final long NEAR_MS = 90;
+  private static final long NEAR_MS = 15;
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4})

@@ -75,9 +75,10 @@ final class BacklogSchedule {
       }
       wanted = false;
     }
-    if (leads) {
+    if (leads || weightBytes == 0) {
       copier.discard();
     }
+    disk.log.prepareSegments(leads || weightBytes < batchBytes);
     copier.tick(!leads && applying.isDone() && weightBytes >= windowBytes ? leader : null);
   }
 

@@ -401,6 +401,7 @@ final class GuardedReplica implements Replica, ReplicaRun.Owner {
   public void announceShortage() {
     if (member() instanceof AdmittedReplica member) {
       member.shortage.announce(members());
+      member.folding.copier.discard();
     }
   }
 

@@ -292,6 +292,11 @@ public final class SegmentLog implements LogStorage, Closeable {
     }
   }
 
+  /** Whether a log that grows has new files filled with zeros first, which writes it twice. */
+  public void prepareSegments(boolean on) {
+    spares.fillNew(on);
+  }
+
   /** Drops no entry from this index on, unless the log has more bytes than this. */
   public void keepForReader(long index, long mostBytes) {
     readerBytes = mostBytes;

@@ -38,6 +38,7 @@ final class SegmentPool {
   private final Queue<Path> ready = new ConcurrentLinkedQueue<>();
   private final Set<Path> doomed = ConcurrentHashMap.newKeySet();
   private volatile boolean closing;
+  private volatile boolean fills = true;
 
   /**
    * After a purge, a power cut must bring no file back. Its first segment syncs earlier deletions.
@@ -101,6 +102,10 @@ final class SegmentPool {
     }
   }
 
+  void fillNew(boolean on) {
+    fills = on;
+  }
+
   /** Whether every file that it has given up is gone. Any thread may ask. */
   boolean hasDeletedAll() {
     return doomed.isEmpty();
@@ -130,7 +135,7 @@ final class SegmentPool {
   }
 
   private void replenish() {
-    if (ready.isEmpty() && filling.isDone()) {
+    if (fills && ready.isEmpty() && filling.isDone()) {
       filling = CompletableFuture.runAsync(this::fill, background);
     }
   }
