@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a standby costs a region, and what becomes of it when either goes away. */
 class StandbyTest {
@@ -207,6 +208,30 @@ class StandbyTest {
     msToConfirm(home, CoinJarRef.Requests.give(giver, 7, taker));
     world.runForMs(400);
     assertThat(tags(home, taker)).containsExactly(7);
+    home.destroyServers();
+
+    promote(other, sites::powerOff);
+
+    assertThat(tags(other, giver)).isEmpty();
+    assertThat(tags(other, taker)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("R9101")
+  void norIfTheRegionHasRestartedOnDisksFromBeforeTheGift() {
+    found(3);
+    SimRegion other = spare();
+    String giver = keyWhere(shard -> Store.groupOf(shard, 2) == 0);
+    String taker = keyWhere(shard -> Store.groupOf(shard, 2) == 1);
+    SimStore.Copy old = home.store().copy();
+    home.store().logs().getFirst().delayShippingMs(60_000);
+    msToConfirm(home, CoinJarRef.Requests.give(giver, 7, taker));
+    world.runForMs(400);
+    home.nodes().forEach(SimNode::losePower);
+    home.store().logs().getFirst().delayShippingMs(0);
+    home.store().putBack(old);
+    home.nodes().forEach(SimNode::start);
+    world.runForMs(5000);
     home.destroyServers();
 
     promote(other, sites::powerOff);

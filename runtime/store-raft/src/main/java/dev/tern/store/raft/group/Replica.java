@@ -88,7 +88,10 @@ public interface Replica {
    */
   void declareGone(Address member);
 
-  /** Tells the members that this disk has no room to spare, and frees any copy. Repeat it each second, on the loop. */
+  /**
+   * Tells the members that this disk has no room to spare, and frees any copy. Repeat it each
+   * second, on the loop.
+   */
   void announceShortage();
 
   /** A member that has lately announced a shortage, or null. Ask it on the loop. */
