@@ -146,7 +146,10 @@ public final class CopyReplicator {
       } else if (follower.window.isShut(nowMs)) {
         follower.awaitFrom(nowMs);
         if (shard.reaches(follower.region) && follower.window.probeIsDue(nowMs)) {
-          send(follower, new LinkProbe(id, follower.window.lastTicket()), 0);
+          LinkProbe again = new LinkProbe(id, follower.window.lastTicket());
+          // After a cut the standby is far behind, and the news would wait for it a second time.
+          boolean atOnce = !follower.window.anyAtGate();
+          conveyor.add(0, () -> shard.send(follower.region, again, atOnce));
         }
       } else if (!shard.reaches(follower.region)) {
         follower.retry.expedite();
@@ -477,7 +480,8 @@ public final class CopyReplicator {
       shard.afterCommit(
           () -> {
             PushWindow.Sent sent = follower.window.sent(ticket, pushedBytes, loop.millis());
-            shard.host().standby().gate().whenSafe(() -> sent.passedGate(loop.millis()), () -> {});
+            Runnable left = () -> sent.leftGate(loop.millis());
+            shard.host().standby().gate().whenSafe(left, left);
           });
       send(follower, new LinkProbe(id, ticket), 0);
     }

@@ -27,13 +27,16 @@ final class PushWindow {
   static final class Sent {
     private final long ticket;
     private long leftAtMs;
+    private boolean atGate = true;
 
     private Sent(long ticket, long nowMs) {
       this.ticket = ticket;
       this.leftAtMs = nowMs + AT_GATE_MS;
     }
 
-    void passedGate(long nowMs) {
+    /** It has gone on, or been dropped. */
+    void leftGate(long nowMs) {
+      atGate = false;
       leftAtMs = nowMs;
     }
   }
@@ -74,6 +77,11 @@ final class PushWindow {
     boolean due = !isEmpty() && nowMs - probedAtMs > SLOW_MS;
     probedAtMs = due ? nowMs : probedAtMs;
     return due;
+  }
+
+  /** Whether a probe must wait at the gate, to stay behind a push. */
+  boolean anyAtGate() {
+    return !isEmpty() && underWay.getLast().atGate;
   }
 
   long lastTicket() {
