@@ -8,8 +8,9 @@ import dev.tern.core.shard.Shard;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends a {@link Journal}'s stored batches to the sequencer, as far as its credit goes. What the
- * sequencer says that it has received is not sent again, unless it then fails to resolve it.
+ * Sends a {@link Journal}'s stored batches to the sequencer, as far as its credit goes. Silence may
+ * only mean a slow link, so more than a little is repeated only once the sequencer has said that it
+ * lacks it.
  */
 final class JournalSender {
   /** A backlog leaves a little at a time. Each commit, each answer and each chore sends more. */
@@ -20,8 +21,8 @@ final class JournalSender {
 
   private static final int READ_AHEAD_BATCHES = 256;
 
-  /** For so long after the last progress, an answer with none still puts off a repeat. */
-  private static final int REPEATS_DRAIN_MS = 10_000;
+  /** A journal of no more costs about as much to repeat as to ask after. */
+  private static final int REPEATED_BYTES = 1 << 10;
 
   private final Shard shard;
   private final Journal journal;
@@ -35,12 +36,11 @@ final class JournalSender {
   private Journal.@Nullable Entry unsent;
   private long flyingBytes;
   private long highestReceived;
-  private long advancedAtMs;
   private int creditBytes;
   private long creditEndsMs = Long.MIN_VALUE;
   private boolean refilling;
 
-  /** While it is set, one batch asks whether the sequencer still has what it said that it had. */
+  /** Whether it awaits word of what has arrived. More would be sent in vain, behind a gap. */
   private boolean asking;
 
   JournalSender(Shard shard, Journal journal, Subscription link) {
@@ -76,21 +76,17 @@ final class JournalSender {
   }
 
   void take(Received news) {
+    asking = false;
     // Such a sequencer was restored from a backup, and first has to skip what it lacks.
     if (news.position() < journal.resolved()) {
       return;
     }
     long nowMs = shard.host().loop().millis();
-    asking = false;
     if (news.dropped()) {
       forgetSent();
     }
     if (news.position() > highestReceived) {
       highestReceived = news.position();
-      advancedAtMs = nowMs;
-      retry.restart(nowMs);
-    } else if (flyingBytes > Received.FREE_BYTES && nowMs - advancedAtMs < REPEATS_DRAIN_MS) {
-      // It is reading what was sent twice. To send all again would keep a thin link full of that.
       retry.restart(nowMs);
     }
     skipThrough(news.position());
@@ -119,12 +115,12 @@ final class JournalSender {
     }
   }
 
-  /** Sends on, or again from the oldest batch if there has been no progress for too long. */
+  /** Sends on, or looks into what was sent if there has been no progress for too long. */
   void pursue(long nowMs, boolean reachable) {
     if (!reachable) {
       retry.expedite();
     } else if (unsent != journal.head() && retry.wasDueAt(nowMs - heldMs()) && retry.fire(nowMs)) {
-      rewind(unreceived == unsent);
+      repeatOrAsk();
     } else {
       send();
     }
@@ -132,18 +128,14 @@ final class JournalSender {
 
   /** Without credit only a little is repeated, before the sequencer says what it has. */
   void rewind() {
-    rewind(false);
-  }
-
-  private void rewind(boolean allReceived) {
-    asking = allReceived;
+    asking = false;
     forgetSent();
     creditEndsMs = Long.MIN_VALUE;
     send();
   }
 
   void send() {
-    if (unsent == null) {
+    if (unsent == null || asking) {
       return;
     }
     long nowMs = shard.host().loop().millis();
@@ -166,6 +158,16 @@ final class JournalSender {
     }
   }
 
+  /** An empty batch follows those that were sent, and the sequencer says if it leaves a gap. */
+  private void repeatOrAsk() {
+    if (journal.totalBytes() <= REPEATED_BYTES) {
+      rewind();
+    } else {
+      long next = unsent != null ? unsent.first : journal.closedThrough() + 1;
+      asking = link.submit(new UpdateBatch.Builder(next).build());
+    }
+  }
+
   /** For how long what was sent may have waited for the standby, as a repeat would behind it. */
   private long heldMs() {
     return link.region() == shard.host().cluster().region()
@@ -174,9 +176,6 @@ final class JournalSender {
   }
 
   private int allowedBytes(long nowMs) {
-    if (asking) {
-      return 1;
-    }
     return nowMs < creditEndsMs ? creditBytes : Received.FREE_BYTES;
   }
 

@@ -170,7 +170,7 @@ public sealed interface ShardMessage {
    */
   record Subscribe(ActorId actor, long subscription, long version) implements ToSequencer {}
 
-  /** A journaled batch of a region's updates. */
+  /** A journaled batch of a region's updates. An empty one asks what has been {@link Received}. */
   record Submit(ActorId actor, long subscription, byte[] batch) implements ToSequencer {}
 
   /**

@@ -14,6 +14,7 @@ import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.world.SimLinks;
 import dev.tern.testkit.world.World;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,7 +29,8 @@ final class ThinLinkTest {
 
   private final World world = new World(1);
   private final SimCluster cluster =
-      new SimCluster(world, new Catalog(List.of(MuralType.INSTANCE)), Wiring.DIRECT);
+      new SimCluster(
+          world, new Catalog(List.of(MuralType.INSTANCE, ArenaType.INSTANCE)), Wiring.DIRECT);
   private final SimRegion home = cluster.start(new RegionShape("home", 1, 1, 1, 1L << 30));
   private final SimRegion away = cluster.start(new RegionShape("away", 1, 1, 1, 1L << 30));
   private final SimClient atHome = home.connect(CallerSettings.defaults());
@@ -65,10 +67,43 @@ final class ThinLinkTest {
     theBacklogOfACutDrainsWhilePlayGoesOn(7, 2);
   }
 
+  /** Their 12 MB take the link 12 s. */
+  @Test
+  void theBacklogsOfManyActorsAreNotRepeatedWhileTheyQueueForIt() {
+    List<Request> updates =
+        IntStream.range(0, 40)
+            .mapToObj(i -> ArenaRef.Requests.note(home.mintedKey("a" + i), new byte[30_000]))
+            .toList();
+    submitEach(updates);
+    world.runForMs(20_000);
+    cluster.links().narrowTo(1000);
+    cluster.links().add(CUT);
+    for (int i = 0; i < 10; i++) {
+      submitEach(updates);
+    }
+    world.runForMs(3000);
+    long carriedBytes = cluster.links().carriedBytes();
+    cluster.links().remove(CUT);
+
+    assertThat(world.runUntil(() -> unconfirmed == 0, 300_000)).isTrue();
+    assertThat(cluster.links().carriedBytes() - carriedBytes).isLessThan(15_000_000);
+  }
+
+  private void submitEach(List<Request> updates) {
+    for (Request update : updates) {
+      submitAbroad(update);
+      world.runForMs(5);
+    }
+  }
+
+  private void submitAbroad(Request update) {
+    unconfirmed++;
+    abroad.caller().call(update, it -> unconfirmed -= it instanceof Answer.Confirmed ? 1 : 0);
+  }
+
   private void playAbroad(int seconds) {
     for (int i = 0; i < seconds * UPDATES_A_SECOND; i++) {
-      unconfirmed++;
-      abroad.caller().call(PAINT, it -> unconfirmed -= it instanceof Answer.Confirmed ? 1 : 0);
+      submitAbroad(PAINT);
       world.runForMs(1000 / UPDATES_A_SECOND);
     }
   }
