@@ -6,6 +6,7 @@ import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
 import dev.tern.core.caller.CallerSettings;
+import dev.tern.core.ownership.OwnershipHeader;
 import dev.tern.core.schema.Catalog;
 import dev.tern.core.shard.StoreKeys;
 import dev.tern.testkit.cluster.RegionShape;
@@ -81,9 +82,12 @@ final class LostChildTaskTest {
     call(client, TreasuryRef.Requests.balance(AGENT.key()).withMoveHere());
     SimStore.Copy older = store.copy();
     client.caller().call(payment(order), _ -> {});
+    byte[] payee = StoreKeys.image(StoreKeys.Role.HOME, PAYEE);
     assertThat(
             world.runUntil(
-                () -> !store.keys(PAYEE.shard(), StoreKeys.memories(PAYEE)).isEmpty(), 2000))
+                () ->
+                    store.peek(PAYEE.shard(), payee).map(OwnershipHeader::versionIn).orElse(0L) > 0,
+                2000))
         .isTrue();
     lose(older);
   }
