@@ -31,8 +31,9 @@ import org.rocksdb.RocksDBException;
  * and a background thread folds it into RocksDB as one sorted run while a new one fills. A crash
  * loses both, and the log is replayed from the index that the last fold stored.
  *
- * <p>A writer waits only if the new overlay fills before the frozen one is folded. It sees its own
- * writes at once. A fold that fails leaves its overlay frozen, and the next to need it tries again.
+ * <p>A writer waits only if the overlays together fill their memory before a fold ends. It sees its
+ * own writes at once. A fold that fails leaves its overlay frozen, and the next to need it tries
+ * again.
  *
  * <p>A view freezes the overlay early, behind any that is being folded, and is ready after its
  * fold.
@@ -53,11 +54,10 @@ public final class BufferedTables implements Tables {
       return value;
     }
 
-    /** What has been written since the overlay that is being folded. */
-    long waitingBytes() {
+    long bytes() {
       long bytes = open.bytes();
-      for (int i = 0; i < frozen.size() - 1; i++) {
-        bytes += frozen.get(i).rows.bytes();
+      for (Frozen each : frozen) {
+        bytes += each.rows.bytes();
       }
       return bytes;
     }
@@ -85,13 +85,16 @@ public final class BufferedTables implements Tables {
   private static final byte[] LOWEST_KEY = new byte[0];
   private static final long UNUSED_MEMTABLE_BYTES = 1 << 20;
 
-  /** A fold takes half the time that its overlay took to fill, but goes no slower than 8 MB/s. */
+  /**
+   * A fold takes a third of the time that its overlay took to fill, but goes no slower than 8 MB/s.
+   */
   private static final long FOLD_NANOS_A_BYTE = 125;
 
   private static final int KEYS_A_STEP = 256;
 
   private final RocksDatabase database;
   private final AppliedState progress;
+  private final long memoryBytes;
   private final long overlayBytes;
   private final KeyFamilyIndex.Demand demand = new KeyFamilyIndex.Demand();
   private final SlabPool slabs = new SlabPool();
@@ -129,7 +132,8 @@ public final class BufferedTables implements Tables {
       throws IOException {
     database = new RocksDatabase(folder, cache, UNUSED_MEMTABLE_BYTES, compaction, true);
     // A little different on each replica, so that they do not all fold at the same entry.
-    overlayBytes = (long) (memoryBytes * ThreadLocalRandom.current().nextDouble(0.4, 0.5));
+    overlayBytes = (long) (memoryBytes * ThreadLocalRandom.current().nextDouble(0.6, 0.67));
+    this.memoryBytes = memoryBytes;
     Arrays.setAll(shardLocks, shard -> new ReentrantLock());
     layers = new Layers(new Memtable(slabs), List.of(), database.pin(), KeyFamilyIndex.NONE);
     try {
@@ -150,12 +154,12 @@ public final class BufferedTables implements Tables {
     writing.lock();
     try {
       requireWholeEntries();
-      long waitingBytes = layers.waitingBytes();
-      if (waitingBytes >= overlayBytes) {
+      long heldBytes = layers.bytes();
+      if (layers.open().bytes() >= overlayBytes || heldBytes >= memoryBytes) {
         retryFailedFold();
         awaitFold();
         freeze(null);
-      } else if (waitingBytes >= overlayBytes * 2 / 3 && !foldUrgent) {
+      } else if (heldBytes >= memoryBytes * 15 / 16 && !foldUrgent) {
         foldUrgent = true;
       }
       OverlayWriter writer = new OverlayWriter(layers.open());
@@ -389,7 +393,7 @@ public final class BufferedTables implements Tables {
     long filledInNanos = System.nanoTime() - openedNanos;
     openedNanos += filledInNanos;
     Memtable rows = layers.open();
-    long spanNanos = Math.min(filledInNanos / 2, rows.bytes() * FOLD_NANOS_A_BYTE);
+    long spanNanos = Math.min(filledInNanos / 3, rows.bytes() * FOLD_NANOS_A_BYTE);
     Frozen newest = new Frozen(rows, progress.rows(), spanNanos, view);
     synchronized (this) {
       List<Frozen> frozen = Stream.concat(Stream.of(newest), layers.frozen().stream()).toList();
@@ -490,7 +494,8 @@ public final class BufferedTables implements Tables {
         return !layers.census().holds(row);
       }
       demand.add(row);
-      return !database.mayHold(row);
+      // A key that was not written lately is nearly always there, and asking is costly.
+      return layers.open().holds(shard, key) && !database.mayHold(row);
     } finally {
       reading.readLock().unlock();
     }
