@@ -20,3 +20,21 @@ So it showed no gain, and was not adopted. Counters in the runs with it say wher
 `hot-copy.toml` offers one copy 450,000 a second. With two regions and the generator on eight such cores, it took 322,000 to 342,000, nearly all late.
 
 Three savings were kept for the work that they remove, and were not timed alone. Old results are deleted without being read back. A lent rebase reads the clock once in 16 updates. A run reads it once an update, where it did five times.
+
+## What a drain waits for, with standbys
+
+We took the ordering thread for the limit, and set out to bring it to 0.4 µs an update. It is not the limit, and was not changed.
+
+| the bench's lobby | µs an update |
+| --- | --- |
+| `BatchExecution` alone in a JVM, woven, with a node's flags: the best and the median of 14 rounds | 0.30, 0.34 |
+| the same with the JVM's own limits on inlining | 0.25, 0.28 |
+| on a node in [a drain](results-written-once.md#what-it-gave), on a machine with more threads than cores | 0.53 to 0.62 |
+
+Both profiles have one shape. The actor's method is 45%, its codecs 16%, the page of verdicts 6 to 8%, and the redo log 4%. So one buffer for results, or one entry into the guard, would each gain a few percent.
+In that drain the thread had work 40% of the time. Counters in three runs showed what it waited for.
+
+1. For 3 to 4 s after the heal no push reached a copy. The home's standby was catching up on the cut, and its gate held them. A region that is owed 80 MB gets no more verdicts, so the ordering then stood still.
+2. The probe of a push that the cut had lost waited at that gate too, and only then was the next push built. It now goes at once. Pushes were then built 1 s after the heal, where it had been 4, but still waited at the gate.
+3. The first rebase followed, for 1 to 8 s as the cores allowed. So the first verdicts came 5 to 13 s after the heal.
+4. A far region's window for results was full a third of the time. It widens by the round trip, which includes that region's gate.

@@ -43,3 +43,19 @@ Credit may now take three quarters of the room and not half, and a region may be
 - At first only the home log had a window. `LongBacklogTest#theHomeRegionsPlayersAreServedWhileABacklogDrains` failed 35 calls. It passed once each region's store had a window too, and a window compared itself with its quickest round and not its first. We did not try these apart.
 - With a state of 4 MiB, the sequencer's only node was killed in the drain. No rule of safety broke and the throttle refused nothing, but rules 8 and 9 were missed, and the generator fell behind.
 - A run of nine nodes with `lobby.toml`'s four faults and 100,000 updates a second was overloaded on four cores before its first fault, and was stopped. It shows nothing.
+
+## Only when they are late anyway
+
+With standbys, the lobby at 0.5 confirmed in 2.0 s at p99 with no fault, where 1.5 s is the limit. Singapore and Sydney each sent 75,000 a second, and each region had one node.
+
+| change | p99, ms |
+| --- | --- |
+| none | 1,999; 2,040 |
+| `PushWindow` never shuts | 1,679 |
+| results are always logged at home | 1,983 |
+| both | 1,352; 1,401 |
+| **as built**, on a busier machine | **1,450** |
+
+The first four rows were crude switches on `c06151e8`. A probe and its answer each waited at a standby's gate, so a wide link counted as thin a quarter of the time. And the sequencer waited for far results 87% of the time.
+Now a push is timed from when it leaves the gate, and the answer passes none. Results go ahead only for updates that are 2 s old, or while the home's window is full.
+In that one run, Singapore still had a window with 98.0% in time, where 99% is needed.
