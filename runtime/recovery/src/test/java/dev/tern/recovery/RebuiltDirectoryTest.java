@@ -110,6 +110,18 @@ final class RebuiltDirectoryTest {
     requireNames(next);
   }
 
+  @Test
+  void aLogFromBeforeThatRestoreGrantsNoNameThatIsAskedForAtOnce() {
+    Drill next = new Drill(2, "tern-2", 3, "east", "west", "south");
+    long waitingNanos = next.world.nanos();
+    next.restore("east", drill.backUp(folder));
+
+    next.cluster.directory().goBackTo(waitingNanos);
+    next.call("south", SingleProbeRef.Requests.look("ana").withMoveHere());
+
+    requireNames(next);
+  }
+
   private static void requireNames(Drill in) {
     in.world.runForMs(10_000);
     assertThat(in.confirm("east", append("ana", 2))).containsExactly(1L, 2L);

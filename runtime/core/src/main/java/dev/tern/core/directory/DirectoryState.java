@@ -20,6 +20,11 @@ public record DirectoryState(Rows rows) {
 
     void put(Topology topology);
 
+    /** As the topology says. Each claim asks. */
+    default boolean awaitsBackup() {
+      return topology().awaitsBackup();
+    }
+
     DirectoryCheck check();
 
     void put(DirectoryCheck check);
@@ -59,7 +64,7 @@ public record DirectoryState(Rows rows) {
   }
 
   public Claim claim(ActorId actor, int region) {
-    if (!rows.check().grants(region, actor.shard())) {
+    if (!grants(actor, region)) {
       return new Claim(rows.location(actor), ClaimPosition.NONE);
     }
     rows.put(rows.check().afterClaim());
@@ -69,9 +74,17 @@ public record DirectoryState(Rows rows) {
 
   /** As {@link #claim}, but it puts nothing. */
   public Claim peek(ActorId actor, int region) {
-    boolean binding = rows.check().grants(region, actor.shard());
+    boolean binding = grants(actor, region);
     return new Claim(
         rows.location(actor), binding ? rows.check().afterClaim().position() : ClaimPosition.NONE);
+  }
+
+  /**
+   * No region has an id until the backup is in place, so the check awaits none. If one claims all
+   * the same, this log is from before the restore, and lacks its names.
+   */
+  private boolean grants(ActorId actor, int region) {
+    return rows.check().grants(region, actor.shard()) && !rows.awaitsBackup();
   }
 
   /**

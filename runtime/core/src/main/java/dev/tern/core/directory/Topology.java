@@ -424,10 +424,10 @@ public record Topology(
         version < HAS_ANCESTRY ? Ancestry.NONE : Ancestry.read(in));
   }
 
-  /** How many regions a written topology has. It reads no further. */
-  public static int countRegions(Input in) {
+  /** Of a written topology, only the regions. It reads no further. */
+  public static Topology readRegions(Input in) {
     in.readVarLong();
-    return in.readCount();
+    return new Topology(0, in.readList(Topology::readRegion), SchemaHistory.NONE);
   }
 
   static Region readRegion(Input in) {

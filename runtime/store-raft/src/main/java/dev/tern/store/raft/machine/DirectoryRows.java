@@ -48,7 +48,7 @@ final class DirectoryRows implements DirectoryState.Rows {
   private boolean checkChanged;
   private boolean countsTerms;
   private @Nullable Boolean forgetful;
-  private int regions = -1;
+  private @Nullable Topology regions;
   private int claims;
 
   DirectoryRows(Tables tables, Tables.Writer writer) {
@@ -99,7 +99,7 @@ final class DirectoryRows implements DirectoryState.Rows {
   @Override
   public void put(Topology topology) {
     write(Store.SYSTEM_SHARD, TOPOLOGY_KEY, topology::write);
-    regions = topology.regions().size();
+    regions = topology;
   }
 
   @Override
@@ -124,8 +124,17 @@ final class DirectoryRows implements DirectoryState.Rows {
 
   /** How many regions the topology has. */
   int regions() {
-    if (regions < 0) {
-      regions = read(it -> systemRow(it, TOPOLOGY_KEY, Topology::countRegions, 0));
+    return withoutBuilds().regions().size();
+  }
+
+  @Override
+  public boolean awaitsBackup() {
+    return withoutBuilds().awaitsBackup();
+  }
+
+  private Topology withoutBuilds() {
+    if (regions == null) {
+      regions = read(it -> systemRow(it, TOPOLOGY_KEY, Topology::readRegions, Topology.EMPTY));
     }
     return regions;
   }
