@@ -35,6 +35,7 @@ The floor for sorted files is about 1.15: folds write 0.65, and merges 0.5 if th
 ## What was kept
 
 - **One level.** Above 4 GB, RocksDB put a level between the runs and the data. That saves a few merges, but came to hold as much as the data. One level gives a third of the disk back, and 24 runs in place of 16 spend some of that on fewer merges. A load then reads an eighth more blocks, since an actor's deltas lie in more runs.
+  Tables that have the middle level open as they are, and RocksDB drains it. In one such run that wrote 1.80 for a while, and took 2.8 times the data.
 - **No second merges.** With one level, RocksDB rewrote each merge's output at once, because readers' view from before the last fold had been open as it began. At real size that was 1.58 written against 1.35.
 - **A steady pace.** Merges went at five times the rate of folds. `MergePlan` now works out what a round of the parts needs, and goes at 1.5 times that. An erasure quadruples it. By itself it saves no byte.
 - **One fold for each snapshot.** An overlay was folded at 45% of its memory, just before the snapshot's own fold, which was then tiny and counted as a run. It now has 63%, and the fold a third of the time. By itself, in a run at a fifth of the size, it took 1.94 written to 1.64. In the second row above it gains nothing, and we did not find out why.
