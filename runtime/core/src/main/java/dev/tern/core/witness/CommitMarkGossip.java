@@ -351,7 +351,7 @@ public final class CommitMarkGossip implements MarkExchange {
       Arrays.stream(shards).filter(Objects::nonNull).forEach(RollbackDetector::unsettle);
       unfinished.set(0, shards.length);
       loop.execute(this::round);
-      loop.execute(stored::regroup);
+      stored.regroup();
     }
   }
 }

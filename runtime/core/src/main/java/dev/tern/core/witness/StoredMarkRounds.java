@@ -46,6 +46,10 @@ final class StoredMarkRounds {
   /** For each group, the witness that ended its last round. */
   private final Map<Integer, LocalWitness> quickest = new HashMap<>();
 
+  /** Forgotten now and then, since the store does not say when a replica moves. */
+  private final Map<Integer, List<LocalWitness>> apart = new HashMap<>();
+
+  private long apartAtNanos;
   private long lastRound;
   private long usualNanos = SLACK_NANOS;
 
@@ -53,6 +57,7 @@ final class StoredMarkRounds {
     this.loop = loop;
     this.store = store;
     this.exchange = exchange;
+    this.apartAtNanos = loop.nanos();
   }
 
   WitnessWait begin(int group, List<Shard> shards, long[] written, int[] stale) {
@@ -110,18 +115,27 @@ final class StoredMarkRounds {
 
   /** Says that the witnesses have changed. */
   void regroup() {
+    apart.clear();
     List.copyOf(open.values()).forEach(Round::repeat);
   }
 
   /** The group's witnesses that share a node neither with this host nor with a replica. */
   private List<LocalWitness> apart(int group) {
-    List<LocalWitness> apart = new ArrayList<>(0);
+    if (loop.nanos() - apartAtNanos >= REPEAT_NANOS) {
+      apartAtNanos = loop.nanos();
+      apart.clear();
+    }
+    return apart.computeIfAbsent(group, this::findApart);
+  }
+
+  private List<LocalWitness> findApart(int group) {
+    List<LocalWitness> found = new ArrayList<>(0);
     for (LocalWitness witness : exchange.neighbours(group)) {
       if (!exchange.isOnThisNode(witness) && !store.hasReplicaOn(group, witness.address())) {
-        apart.add(witness);
+        found.add(witness);
       }
     }
-    return apart;
+    return found;
   }
 
   /** The marks of one commit or fence check. */
