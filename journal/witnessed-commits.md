@@ -36,6 +36,7 @@ Nor would a wait add anything under rule 3. Two bad disks stop two of the replic
 - A replaced host that is cut off from its witnesses confirms nothing, so the two old ambushes no longer showed a missing fence. They now run under rule 3, as three real nodes do, and catch their bugs in the first seed as before.
 - Two new ones strand the host with three of its five witnesses, in a region of nine. They catch the same bugs in the first seed. We first stranded two nodes of three, but a majority elects a coordinator, and the host is never replaced.
 - Ordinary seeds run under rule 3 if their number is even. The `rollbacks` seeds excuse no confirmed update while a host runs on, and one in eight has five to seven nodes a region.
+- Longer runs of those seeds also found [S3110](bugs/S3110-a-shard-that-only-read-missed-an-old-database.md), which is PostgreSQL's. Since its fix, 1,600 have passed.
 - Three planted bugs, `K7-*`, are caught.
 
 One mistake was found by reading. A witness can now hold a mark that its shard has not yet confirmed, and the shard would have taken that for proof of an old store.
@@ -44,7 +45,8 @@ One mistake was found by reading. A witness can now hold a mark that its shard h
 
 A commit takes one round trip within the region longer, and 2.2 messages on nine nodes, as counted in the simulator. A region of three nodes pays nothing.
 
-Only the first design, which sent eight messages on five nodes, ran on real processes. Five nodes took 15,000 calls a second in 1,000 commits, on four busy cores, once with it and once without.
+Only the first design, which sent eight messages on five nodes, was timed against none on real processes. Five nodes took 15,000 calls a second in 1,000 commits, on four busy cores, once with it and once without.
 A commit took 6.6 ms against 5.1, and a call 92 µs of CPU against 82. That is about 20 µs a message, which is why there are now so few.
+The present design kept the bench's safety rules on five nodes, through a power cut. That machine was too busy to time it, but a profile showed 1.3% of all CPU in looking up the witnesses for each commit, so they are now remembered.
 
 While all such witnesses are silent, commits wait until they are dropped, which takes under a second. In a region of four or five nodes, some hosts have only one.
