@@ -8,6 +8,6 @@
 
 **Takes** several faults: a cut and slow disks. **Evidence** real.
 
-**Left to try** Stop a far store writing each result twice.
+**Left to try** A far store now [writes each result once](../results-written-once.md), which was not run at this size. [A smaller drain](../full-size-drain.md#what-a-drain-waits-for-with-standbys) stood still while the home's standby caught up.
 
 **Test** `./tern bench` with `lobby-drain.toml`.

@@ -1,13 +1,26 @@
 # P4101. Repeated backlogs choke a thin link
 
-**Open.**
+**Fixed.**
 
 **Found by** A test from outside of the fix of [P-19](P-19-large-actors-are-seen-late.md). `77c1a9ed` has it too.
 
 **Showed** After a cut, 29 MB of updates to 40 actors crossed a link of 8 Mbit/s as 106 to 118 MB. Its round trip grew to 25 to 34 s, and other queries over it were refused for 90 s. Nothing was lost, and the backlog drained. With six large actors that all regions wrote, that took 221 s.
 
-**Cause** By reading, each copy repeats up to 512 KiB at least every 3.2 s, whatever the round trip. The copies share no budget.
+**Cause** Each copy repeated up to 512 KiB at least every 3.2 s, whatever the round trip.
 
-**Fix** None has been tried. The wait before a repeat could follow the link's round trip.
+**Fix** A copy that hears nothing sends an empty batch behind the others. The sequencer answers with what it has, and only a gap brings a repeat. A journal of up to 1 KiB is still just repeated.
+The copy sends nothing more until that answer. Without this it was worse than before, since batches that followed a lost one each asked for a repeat.
 
-**Test** `./tern bugs P4101` is expected to fail.
+| 12 MB to 40 actors over 8 Mbit/s, in virtual time | MB carried |
+| --- | --- |
+| before | 29.1 |
+| asking | 35.8 |
+| asking, and waiting for the answer | 12.1 |
+
+On real processes the 29 MB were sent 2.0 times in one run, where it had been 4.5. The standby's copy makes 2 the least.
+
+**Cost** A batch that was really lost is repeated a round trip later.
+
+**Left** The copies share no budget, so a backlog that is sent once still fills a thin link, and calls over it wait.
+
+**Test** `ThinLinkTest#theBacklogsOfManyActorsAreNotRepeatedWhileTheyQueueForIt`.
