@@ -15,6 +15,7 @@ final class HolderFeed {
 
   private final Loop loop;
   private final ShippedLog log;
+  private final ColdStartHold hold;
   private final BiConsumer<LogSpan, Consumer<Result<StandbyReply>>> sender;
   private final Predicate<StandbyHeader> counts;
   private final Runnable advanced;
@@ -42,11 +43,13 @@ final class HolderFeed {
   HolderFeed(
       Loop loop,
       ShippedLog log,
+      ColdStartHold hold,
       BiConsumer<LogSpan, Consumer<Result<StandbyReply>>> sender,
       Predicate<StandbyHeader> counts,
       Runnable advanced) {
     this.loop = loop;
     this.log = log;
+    this.hold = hold;
     this.sender = sender;
     this.counts = counts;
     this.advanced = advanced;
@@ -83,7 +86,7 @@ final class HolderFeed {
   }
 
   long lagMs() {
-    return Math.max(silentMs(), lag.read(log.end(), held().position()));
+    return Math.max(silentMs(), hold.holds() ? 0 : lag.read(log.end(), held().position()));
   }
 
   /** Sends what the holder lacks, until so much is on its way. */
@@ -94,7 +97,7 @@ final class HolderFeed {
         && requestsInFlight < WINDOW_REQUESTS) {
       LogSpan span = log.read(sent, SPAN_BYTES);
       outOfLog = span == null;
-      if (span == null) {
+      if (span == null || !hold.lets(span)) {
         return;
       }
       sent = span.through().position();

@@ -19,6 +19,9 @@ public interface ShippedLog extends LogSpans {
   /** The group's vector, as of {@link #end} or later. */
   LogVector vector();
 
+  /** Whether the entry says that the group may have gone back in time. */
+  boolean isColdStart(ShippedEntry entry);
+
   /**
    * Takes a snapshot now, or an earlier one that the log follows on from, and copies it to a region
    * between {@link StandbyGroup#beginFill} and {@link StandbyGroup#endFill}.

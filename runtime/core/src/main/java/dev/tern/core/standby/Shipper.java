@@ -51,6 +51,7 @@ public final class Shipper {
   private final Standby plan;
   private final ShippedLog log;
   private final StandbyLink link;
+  private final ColdStartHold hold;
   private final StandbyFeed copy;
   private final @Nullable GroupSuccession succession;
   private final HolderFeed standby;
@@ -84,6 +85,7 @@ public final class Shipper {
     this.link = link;
     this.stored = plan.start();
     ShippedGroup shipped = new ShippedGroup(loop, group, plan, log, link);
+    this.hold = new ColdStartHold(shipped, () -> stored);
     this.copy = feedOf(shipped, plan.region());
     this.standby = copy.entries();
     this.succession =
@@ -93,7 +95,7 @@ public final class Shipper {
                 shipped,
                 plan.successor() == plan.region() ? copy : feedOf(shipped, plan.successor()));
     this.spare =
-        new HolderFeed(loop, log, this::keep, it -> counts(it, Role.SPARE), this::advanced);
+        new HolderFeed(loop, log, hold, this::keep, it -> counts(it, Role.SPARE), this::advanced);
     this.endAtStart = log.end();
     this.lag = new LagGauge(loop);
     this.notices = new StoredNotices(loop, this::pump);
@@ -102,7 +104,7 @@ public final class Shipper {
 
   private StandbyFeed feedOf(ShippedGroup shipped, int holder) {
     return new StandbyFeed(
-        shipped, holder, () -> stored, it -> counts(it, Role.STANDBY), this::advanced);
+        shipped, holder, hold, () -> stored, it -> counts(it, Role.STANDBY), this::advanced);
   }
 
   /** Says that the log has grown. */
@@ -145,7 +147,8 @@ public final class Shipper {
       return new ShippingProgress(
           State.OFF, stored, 0, 0, plan.revision(), false, Successor.BEHIND);
     }
-    long lagMs = lag.read(log.end(), stored.position(group));
+    // A group with no leader, which keeps the hold on, is no reason to give the holders up.
+    long lagMs = hold.holds() ? 0 : lag.read(log.end(), stored.position(group));
     return new ShippingProgress(
         state(),
         stored,

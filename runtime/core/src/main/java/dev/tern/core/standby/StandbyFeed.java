@@ -26,6 +26,7 @@ final class StandbyFeed {
   StandbyFeed(
       ShippedGroup group,
       int holder,
+      ColdStartHold hold,
       Supplier<LogVector> stored,
       Predicate<StandbyHeader> counts,
       Runnable advanced) {
@@ -38,6 +39,7 @@ final class StandbyFeed {
         new HolderFeed(
             group.loop(),
             group.log(),
+            hold,
             this::ship,
             header -> {
               empty = isEmpty(header);

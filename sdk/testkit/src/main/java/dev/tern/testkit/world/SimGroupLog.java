@@ -14,6 +14,7 @@ import dev.tern.core.standby.StandbyRequest;
 import dev.tern.core.store.LogVector;
 import dev.tern.core.store.StoredNotice;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -159,6 +160,11 @@ public final class SimGroupLog {
     @Override
     public LogVector vector() {
       return vector;
+    }
+
+    @Override
+    public boolean isColdStart(ShippedEntry entry) {
+      return Arrays.equals(entry.bytes(), SimLogEntry.ofColdStart());
     }
 
     @Override

@@ -85,6 +85,11 @@ class ShipperWindowTest {
 
   private final class Log implements ShippedLog {
     @Override
+    public boolean isColdStart(ShippedEntry entry) {
+      return false;
+    }
+
+    @Override
     public int windowBytes() {
       return WINDOW_ENTRIES * ENTRY.length;
     }

@@ -35,7 +35,6 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a standby costs a region, and what becomes of it when either goes away. */
 class StandbyTest {
@@ -217,7 +216,6 @@ class StandbyTest {
   }
 
   @Test
-  @ExpectedToFail("R9101")
   void norIfTheRegionHasRestartedOnDisksFromBeforeTheGift() {
     found(3);
     SimRegion other = spare();

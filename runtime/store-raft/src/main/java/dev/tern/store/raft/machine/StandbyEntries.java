@@ -97,13 +97,15 @@ public final class StandbyEntries {
     for (ShippedEntry shipped : span.entries()) {
       Input entry = new Input(shipped.bytes());
       entry.readLong();
-      boolean coldStart =
-          entry.remaining() == 1 + Long.BYTES
-              && shipped.bytes()[Long.BYTES] == Kind.COLD_START.ordinal();
-      if (!coldStart) {
+      if (!isColdStart(shipped)) {
         rules.validate(entry);
       }
     }
+  }
+
+  public static boolean isColdStart(ShippedEntry shipped) {
+    byte[] bytes = shipped.bytes();
+    return bytes.length == 1 + 2 * Long.BYTES && bytes[Long.BYTES] == Kind.COLD_START.ordinal();
   }
 
   static void apply(ShippedEntry shipped, Tables tables, Tables.Writer writer) throws IOException {

@@ -1,8 +1,10 @@
 package dev.tern.store.raft.standby;
 
 import dev.tern.core.port.Loop;
+import dev.tern.core.standby.ShippedEntry;
 import dev.tern.core.standby.ShippedLog;
 import dev.tern.core.store.LogVector;
+import dev.tern.store.raft.machine.StandbyEntries;
 import dev.tern.store.raft.machine.VectorRow;
 import java.io.IOException;
 import java.util.concurrent.Executor;
@@ -42,6 +44,11 @@ final class LeadersLog extends CommittedSpans implements ShippedLog {
     } catch (IOException e) {
       return LogVector.startOf(Long.MAX_VALUE);
     }
+  }
+
+  @Override
+  public boolean isColdStart(ShippedEntry entry) {
+    return StandbyEntries.isColdStart(entry);
   }
 
   @Override
