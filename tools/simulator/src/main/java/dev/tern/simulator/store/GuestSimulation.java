@@ -95,8 +95,10 @@ public final class GuestSimulation {
     }
     promote();
     purge(0);
+    operator.heal();
+    List<StoreMachine> members = members();
     cluster.machines.forEach(machine -> machine.halt(world.chance(0.5)));
-    cluster.machines.forEach(this::requireRows);
+    members.forEach(this::requireRows);
   }
 
   /** Any one member's disk stops the whole group, which goes on once that has room. */
@@ -115,8 +117,12 @@ public final class GuestSimulation {
   }
 
   private StoreMachine anyMember() {
-    return cluster.any(
-        cluster.machines.stream().filter(it -> it.health().containsKey(GROUP)).toList());
+    return cluster.any(members());
+  }
+
+  /** They are three while the store is whole. A power cut may bring back a former one's files. */
+  private List<StoreMachine> members() {
+    return cluster.machines.stream().filter(it -> it.health().containsKey(GROUP)).toList();
   }
 
   private void giveWayUntil(StoreMachine machine, CompletableFuture<Void> end) {
@@ -200,10 +206,6 @@ public final class GuestSimulation {
   }
 
   private void requireRows(StoreMachine machine) {
-    if (machine.disk.files().keySet().stream()
-        .noneMatch(it -> it.contains("/" + GROUP + "/log/"))) {
-      return;
-    }
     try (StoppedStore left = DisksLeft.open(cluster, List.of(machine))) {
       if (!textOf(left.entries(GuestFeeder.SHARD)).equals(textOf(feeder.rows()))) {
         throw new Violation("StandbyHasEveryRow", machine + " has other rows than were shipped");
