@@ -103,7 +103,11 @@ record HolderChoice(
   }
 
   boolean bothSilent() {
-    return !heardWithin(plan.region(), SUSPECT_MS) && !heardWithin(plan.spare(), SUSPECT_MS);
+    return !isSound(plan.region()) && !isSound(plan.spare());
+  }
+
+  boolean isSound(int id) {
+    return heardWithin(id, SUSPECT_MS);
   }
 
   boolean isHeard(int id) {

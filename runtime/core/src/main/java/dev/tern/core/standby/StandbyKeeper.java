@@ -48,6 +48,9 @@ public final class StandbyKeeper {
   /** When a cut heals, one region may be heard so much sooner than another. */
   private static final long HEALING_MS = 700;
 
+  /** Both holders may be suspect for so long in passing, while a third region is not. */
+  private static final long PASSING_MS = 300;
+
   /** So that the nearest region has answered by then. */
   private static final long CHOOSE_AFTER_MS = 1000;
 
@@ -78,6 +81,10 @@ public final class StandbyKeeper {
   private long newUntilMs = Long.MIN_VALUE;
   private long revision;
   private long holderHeardAtMs;
+
+  /** When no third region last answered. */
+  private long aloneAtMs;
+
   private long startedAtMs;
   private long inTimeAtMs;
   private boolean ticking;
@@ -110,6 +117,7 @@ public final class StandbyKeeper {
       startedAtMs = loop.millis();
       inTimeAtMs = startedAtMs;
       holderHeardAtMs = startedAtMs;
+      aloneAtMs = startedAtMs;
       heard.clear();
       loop.execute(() -> tick(shipping));
     }
@@ -255,10 +263,18 @@ public final class StandbyKeeper {
 
   private void keepReady(Shipping shipping, HolderChoice choice, boolean stalls) {
     Standby plan = choice.plan();
-    if (!choice.bothSilent() || choice.third() == 0) {
+    if (!choice.bothSilent()) {
       holderHeardAtMs = loop.millis();
     }
-    boolean stranded = anyMarked && (stalls || loop.millis() - holderHeardAtMs > HEALING_MS);
+    if (choice.third() == 0) {
+      aloneAtMs = loop.millis();
+    }
+    long silentMs = loop.millis() - holderHeardAtMs;
+    boolean stranded =
+        anyMarked
+            && (stalls
+                || (loop.millis() - aloneAtMs > HEALING_MS
+                    && silentMs > (choice.isSound(choice.third()) ? PASSING_MS : HEALING_MS)));
     int successor = wantedSuccessor(choice, stranded);
     if (plan.successor() != 0
         && all(it -> it.successor() == Successor.COMPLETE)
