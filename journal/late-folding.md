@@ -75,4 +75,5 @@ Three pairs of runs in turn on a quiet machine gave 77.6, 81.9 and 80.5 µs for 
 ## How it was tested
 
 `./tern sim --kind guests` runs the real replicas in virtual time. Its tables are one file, so only `CopiedFilesTest` and real nodes show that files are shared.
-On nine real nodes, a standby of two groups that `c06151e8` had stored was upgraded, and copied snapshots under writes. It then lost a folding replica's disk, and was promoted in 13 s. An erasure under writes left no file with the secret.
+On nine real nodes, a standby of two groups that `c06151e8` had stored was upgraded, and copied snapshots under writes. It then lost a folding replica's disk, and was promoted in 13 s. On saturated cores a replica applied 763 MiB of the peak's log in 3.8 and 4.7 s, so the longest backlog would add about 25 s to a promotion.
+Promotions with 0.8 and 1.7 GB in the followers' logs took 23 and 18 s; in the first the folding node had just been killed and restarted. An erasure under writes left no file with the secret.

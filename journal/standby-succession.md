@@ -43,7 +43,7 @@ A third region is then filled. With none, both are sealed as in a promotion, the
 
 While no holder takes the log, a region can keep its standby or send effects abroad, but not both: a promotion would take back the cause of an effect that has left.
 A build with any `@Survives` method keeps the standby. Its letters, moves and verdicts for other regions then wait until a holder is back or a successor is filled, where they had waited 5 s, or 30 s for slow holders.
-With little data that is still under 5 s of virtual time in `StandbyTest`. It was 5.6 s until a successor was named after 1.5 s of silence instead of 2.2. That is harmless when it is wrong, since nothing is given up.
+With little data that is still under 5 s of virtual time in `StandbyTest`. It was 5.6 s until a successor was named after 1.5 s of silence instead of 2.2. It is now 1.1 s while a third region is plainly heard. That is harmless when it is wrong, since nothing is given up.
 A build with no mark has a new term begun instead, as before. `tern standby off` ends the wait in either.
 
 A leader reads its group's vector once for each answer that advances what is stored. That was not measured.

@@ -1,6 +1,6 @@
 # R9101. A restart on old disks can tear the standby's cut
 
-**Open.** It takes a region of several store groups, which restarts on old disks and is then promoted. One group's shipping must have been behind since before those disks were copied.
+**Partly fixed.** It takes a region of several store groups, which restarts on old disks and is then promoted. One group's shipping must have been behind since before those disks were copied.
 
 **Found by** One of 700 fresh standby seeds.
 
@@ -8,13 +8,14 @@
 
 **Cause** An entry's needs name positions of other groups. The late group's standby holds nothing that the old disks lack, so its leader finds no fault, and ships the new history at the positions of the lost one.
 Another group's standby holds entries that wait for the lost positions. Its leader finds that it has gone back, and stops the region. But the promotion then takes the new entries for the ones that were needed.
-`tern promote --stopped` ships nothing past a cold start for this very reason, and a running leader does.
+`tern promote --stopped` ships nothing past a cold start for this very reason, and a running leader did.
 
-**Fix** None yet.
+**Fix** A leader ships no cold start, and nothing after it, until it hears that every other group's leader has counted a holder's word (`ColdStartHold`). One that has gone back never does.
+That wait is not reported as lag, or a group with no leader would have the standby given up.
 
-| option | what it lacks |
-| --- | --- |
-| A new leader ships nothing until it hears that every other group's holders have been found sound | It must not count as lag, or a group with no leader would have the standby given up. A spare that answers first can hide that the standby is ahead. It does nothing if only one group has gone back. |
-| A vector also has each group's last cold start, and an entry is met only if none lies between that and the position that it needs | This is the one to try. The standby must keep its unsettled cold starts, and hosts must not merge vectors from both sides of one. |
+**Cost** A region that restarts while one of its groups has no leader ships nothing of the others, so they wait for it too.
 
-**Test** `StandbyTest#norIfTheRegionHasRestartedOnDisksFromBeforeTheGift` is expected to fail.
+**Left** The other group must find out that it has gone back. It does not if only one group has, nor if its spare answers before its standby and holds no more than the old disks. Hosts that ran on through the restart lift the hold with what they knew before.
+To close those, a vector would need each group's last cold start, and an entry would be met only if none lies between that and the position that it needs.
+
+**Test** `StandbyTest#norIfTheRegionHasRestartedOnDisksFromBeforeTheGift`, which failed before.

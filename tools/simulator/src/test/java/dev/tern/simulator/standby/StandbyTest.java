@@ -48,18 +48,15 @@ class StandbyTest {
   @ValueSource(strings = {"lost", "cut off", "slow"})
   void aStandbyThatIsAwayStopsNoCallAndSoonNoLetter(String fault) {
     found(3);
+    world.runForMs(6000); // Until then it may still be feeding its spare, and need not turn to it.
     SimRegion standby = standby();
     switch (fault) {
       case "lost" -> standby.destroy();
       case "cut off" -> links.add(StandbyCluster.cutOff(standby.name()));
       default -> standby.store().slowDown(1200);
     }
-    // The receiver may have the same standby. Both regions have 1.5 s to turn to their spares.
-    long turnedAtMs = world.millis() + 1500;
-    msToConfirm(spare(), CoinJarRef.Requests.note(spare().mintedKey("purse"), 0));
 
     for (int round = 0; round < 20; round++) {
-      world.runForMs(round == 1 ? Math.max(0, turnedAtMs - world.millis()) : 0);
       assertThat(msToConfirm(home, note())).isLessThan(20);
       assertThat(msToGive(spare())).isLessThan(round == 0 ? 1500 : 600);
       assertThat(msToConfirm(home, buy())).isLessThan(400);
