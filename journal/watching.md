@@ -1,5 +1,7 @@
 # Watching: a standing query, and a mark that the watcher keeps
 
+[Leases](watch-leases.md) have since replaced the renewal of each watch, and several changes may be under way.
+
 ## The problem
 
 Players must be pushed changes, through failovers and handovers, without going backwards and without seeing anything

@@ -12,4 +12,6 @@
 
 **Cost** The saving of [that shortcut](../real-players.md#an-idle-player) is gone. It was 2.8 µs of CPU a second for each idle player who watches, and was not measured again.
 
+Since then, a query that the compiler [proves to read no clock](../watch-leases.md) is not evaluated while it is quiet.
+
 **Test** `WatchTest#aQueryThatReadsAClockOfItsOwnIsEvaluatedEveryFiveSeconds` fails without the fix. It replaces a case that demanded the shortcut.

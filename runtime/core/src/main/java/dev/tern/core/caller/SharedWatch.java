@@ -62,6 +62,10 @@ final class SharedWatch implements UpkeepPacer.Asker {
 
   private int showingLife;
   private long aliveAtMs = Long.MIN_VALUE;
+
+  /** When the last listener that was not silent stopped listening. */
+  private long goneAtMs = Long.MIN_VALUE;
+
   private boolean toldSilent;
   private Loop.@Nullable Timer lifeCheck;
 
@@ -100,9 +104,24 @@ final class SharedWatch implements UpkeepPacer.Asker {
     if (audience.contains(listener)) {
       showingLife += listener.showsLife ? 0 : 1;
       listener.showsLife = true;
+      listener.aliveAtMs = Math.max(listener.aliveAtMs, atMs);
       aliveAtMs = Math.max(aliveAtMs, atMs);
       reviewLife();
     }
+  }
+
+  /** If only silent ones are left, the host is told of that at once. */
+  private void noteGone(WatchListener listener) {
+    if (!isSilent(listener)) {
+      goneAtMs = loop.millis();
+    }
+    if (audience.stream().allMatch(this::isSilent)) {
+      aliveAtMs = audience.stream().mapToLong(it -> it.aliveAtMs).max().orElseThrow();
+    }
+  }
+
+  private boolean isSilent(WatchListener listener) {
+    return listener.showsLife && loop.millis() - listener.aliveAtMs >= SILENT_AFTER_MS;
   }
 
   /** The host is told only when all have fallen silent, and when one has come back to life. */
@@ -127,8 +146,10 @@ final class SharedWatch implements UpkeepPacer.Asker {
     if (showingLife < audience.size()) {
       return 0;
     }
-    long silentMs = loop.millis() - aliveAtMs;
-    return silentMs < SILENT_AFTER_MS ? 0 : Math.clamp(silentMs, 0, Integer.MAX_VALUE);
+    long nowMs = loop.millis();
+    return nowMs - aliveAtMs < SILENT_AFTER_MS
+        ? 0
+        : Math.clamp(nowMs - Math.max(aliveAtMs, goneAtMs), 1, Integer.MAX_VALUE);
   }
 
   long ageMs() {
@@ -364,8 +385,7 @@ final class SharedWatch implements UpkeepPacer.Asker {
       leaveLease();
       all.remove(this, latestBytes());
     } else {
-      // Only those who are silent may be left, and they count from now.
-      aliveAtMs = listener.showsLife ? aliveAtMs : loop.millis();
+      noteGone(listener);
       reviewLife();
     }
   }

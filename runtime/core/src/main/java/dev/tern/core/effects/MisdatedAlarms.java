@@ -8,8 +8,9 @@ import dev.tern.core.store.Store;
 import java.util.List;
 
 /**
- * Finds the alarms of repeating reminders that were set while the clock was ahead, once it has been
- * set right. Such an alarm holds the time at which it was set, and the shard the latest of those.
+ * Finds the alarms of repeating reminders and leases that were set while the clock was ahead, once
+ * it has been set right. Such an alarm holds the time at which it was set, and the shard the latest
+ * of those.
  */
 final class MisdatedAlarms {
   /** Holds that latest time. It sorts first, so a new owner's look for alarms finds it. */

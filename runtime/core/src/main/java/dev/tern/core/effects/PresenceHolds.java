@@ -100,11 +100,14 @@ public final class PresenceHolds {
     }
   }
 
-  /** Ends a hold of a held lease, if it has not ended, and notes its last sign of life. */
-  void release(ActorId actor, String name, long id, long silentMs) {
+  /** Notes the last sign of life of somebody who no longer holds a held lease. */
+  void noteLife(ActorId actor, String name, long silentMs) {
     Lease lease = byActor.getOrDefault(actor, Map.of()).get(name);
     Check.that(lease != null, "a held lease of presence has no holder");
     lease.aliveAtMs = Math.max(lease.aliveAtMs, loop.millis() - silentMs);
+  }
+
+  void release(long id) {
     if (holds.remove(id) instanceof Hold hold) {
       letGo(hold);
     }

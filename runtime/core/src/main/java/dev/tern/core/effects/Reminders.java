@@ -52,6 +52,9 @@ final class Reminders {
   /** Those that repeat, and are no ticks. */
   private final Map<String, Reminder> repeating = new LinkedHashMap<>(0);
 
+  /** The leases of presence that have a time. */
+  private final Map<String, Reminder> leases = new LinkedHashMap<>(0);
+
   private final Runnable onDue;
   private Loop.@Nullable Timer timer;
   private long timerMs = NO_ALARM;
@@ -143,6 +146,9 @@ final class Reminders {
       repeating.put(reminder.name(), reminder);
       // The alarm must be set anew, to bear the date by which this one's time was worked out.
       earliestAddedMs = Long.MIN_VALUE;
+    } else if (PresenceLeases.isLease(reminder) && reminder.phase() != Reminder.Phase.HELD) {
+      leases.put(reminder.name(), reminder);
+      earliestAddedMs = Long.MIN_VALUE;
     }
     earliestAddedMs = Math.min(earliestAddedMs, reminder.dueMs());
     weightBytes += reminder.weightBytes();
@@ -161,6 +167,7 @@ final class Reminders {
       byTime.remove(reminder);
       ticks.remove(name);
       repeating.remove(name);
+      leases.remove(name);
       weightBytes -= reminder.weightBytes();
     }
   }
@@ -170,6 +177,7 @@ final class Reminders {
     byTime.clear();
     ticks.clear();
     repeating.clear();
+    leases.clear();
     calendar.clear();
     weightBytes = 0;
   }
@@ -223,6 +231,9 @@ final class Reminders {
     if (!repeating.isEmpty()) {
       pullBackRepeating(shard.host().regionClock().nowMs());
     }
+    if (!leases.isEmpty()) {
+      pullBackLeases(shard.host().regionClock().nowMs());
+    }
     if (!ticks.isEmpty() && room.claim()) {
       startTimer(Math.max(byTime.first().dueMs(), notBeforeMs));
     } else if (!byTime.isEmpty() && byTime.first().phase() != Reminder.Phase.HELD) {
@@ -231,7 +242,7 @@ final class Reminders {
         shard.host().stats().add(HostStats.Event.TICK_PUT_AWAY);
       }
       alarmMs = Math.max(firstAlarmMs(), notBeforeMs);
-      alarms.set(id, alarmMs, !repeating.isEmpty() || !ticks.isEmpty());
+      alarms.set(id, alarmMs, !repeating.isEmpty() || !ticks.isEmpty() || !leases.isEmpty());
     }
     earliestAddedMs = Long.MAX_VALUE;
   }
@@ -267,6 +278,15 @@ final class Reminders {
     for (Reminder it : List.copyOf(repeating.values())) {
       if (CalendarTimes.isMisdated(it, nowMs)) {
         add(it.nextAfter(nowMs));
+      }
+    }
+  }
+
+  /** One that lies further ahead than any can was dated by a clock that was ahead of this. */
+  private void pullBackLeases(long nowMs) {
+    for (Reminder it : List.copyOf(leases.values())) {
+      if (it.dueMs() > nowMs + 2 * PresenceLeases.TERM_MS) {
+        add(it.dueAt(nowMs + PresenceLeases.TERM_MS).in(it.phase()));
       }
     }
   }

@@ -2,6 +2,7 @@ package dev.tern.testkit.rooms;
 
 import dev.tern.core.caller.CallerSettings;
 import dev.tern.core.directory.Topology.Standing;
+import dev.tern.core.effects.PresenceHolds;
 import dev.tern.core.schema.Catalog;
 import dev.tern.core.shard.HostStats;
 import dev.tern.testkit.cluster.RegionShape;
@@ -184,8 +185,11 @@ public final class RoomSimulation {
                     world.random().nextLong(5000 * World.MS),
                     () -> attendThrough(any(gateways), room, visit.player));
               }
-              visit.endedMs = Math.min(visit.endedMs, nowMs());
-              visit.untoldAtMs = visit.noticedMs > nowMs() ? nowMs() : 0;
+              if (!visit.hasEnded() || visit.noticedMs > nowMs()) {
+                visit.endedMs = Math.min(visit.endedMs, nowMs());
+                visit.untoldAtMs = nowMs();
+                visit.noticedMs = nowMs() + PresenceHolds.SILENCE_MS + 500;
+              }
             });
   }
 

@@ -145,6 +145,36 @@ final class PresenceTest {
   }
 
   @Test
+  void aDeviceThatIsFoundSilentTakesNoTimeFromOneThatWasClosedLater() {
+    attend("ana").run();
+    scenario.world.runForMs(200);
+    OpenWatch stale =
+        (OpenWatch) scenario.inEast.caller().watch(InnRef.Requests.attend("inn", "ana"), _ -> {});
+    stale.wasAliveAt(scenario.inEast.process().newLoop().millis() - 8000);
+
+    scenario.world.runForMs(7000);
+    assertThat(history()).isEqualTo(List.of("ana came"));
+    scenario.world.runForMs(5000);
+    assertThat(history()).isEqualTo(List.of("ana came", "ana left"));
+  }
+
+  @Test
+  void heLeavesThoughHeWentWhileTheClockWasAnHourAhead() {
+    Runnable ana = attend("ana");
+    scenario.west.nodes().forEach(it -> it.process().stepWallClock(3_600_000));
+    scenario.world.runForMs(90_000);
+    ana.run();
+    scenario.world.runForMs(500);
+
+    scenario.west.nodes().forEach(it -> it.process().stepWallClock(-3_600_000));
+    scenario.west.nodes().forEach(SimNode::crash);
+    scenario.west.nodes().forEach(SimNode::start);
+    scenario.world.runForMs(90_000);
+
+    assertThat(history()).isEqualTo(List.of("ana came", "ana left"));
+  }
+
+  @Test
   void equalArgumentsArePresentOnceHoweverTheyAreSpelledAndAcrossADeploy() {
     Request tidy = lodge("sir", "a", "b");
     Runnable phone = scenario.inWest.caller().watch(tidy, _ -> {});
