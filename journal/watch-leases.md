@@ -38,7 +38,7 @@ Three nodes of one loop held 15,000 sockets with TLS and tokens, and shared four
 | server CPU | before | after | floor | goal |
 | --- | --- | --- | --- | --- |
 | an idle player who is present, 50 to a room, µs a second | 81 | 9.1; 7.5 and 10.0 in another run | 8.3, and 5.6 on the quiet machine | 8 |
-| an idle player with a watch, µs a second | 6.6 | QUIET | not run | 0.7 |
+| an idle player with a watch, µs a second | 6.6 | 0.3; and -0.4 in another run, so under the noise of about 0.5 | not run | 0.7 |
 | a call at 2,700 a second on a node, µs | not run at that rate | 236, 249 | 42 | 2.3 times the floor |
 | the same at 4,000 | 122 | 138 to 151, at other times | not run | |
 | pushing a player's own watch, µs | 49 | 26 to 57 as a difference of windows, and once below 0; 14 in a profile's frames of watches | not run | 20 |
@@ -73,13 +73,15 @@ A node of four cores begins at most a thousand handshakes a second, so 100,000 p
 ## Wrong guesses
 
 - That a rest could be counted from the start of an evaluation, less some slack. A watch then began with a burst, and had 22 values in its first second. Only a topic that is on its pace keeps the slack.
-- The one seed of rooms that failed was the audit's mistake: it dated a silent player's end by his gateway's later death.
+- That a hold could replace a lease's time. A seed had a second device take the hold and then be found silent, so `left` came 4 s after the first was closed. A hold now keeps what was owed.
+- That a lease's time is never far off. In a seed of recovery a clock was half an hour ahead, the room moved, and a guest stayed for that long. Earlier releases dated leases in the same way. Such a lease is now pulled back, as a repeating reminder is.
+- That the audit of rooms could demand 12 s of every silence. Seeds failed when a gateway died or a room moved before the silence was reported. Those cases are below, and the audit allows for just them.
 
 ## What is left
 
 - A watch of a named actor that does not exist yet asks the directory twice a second, as before. In a run where about one player in a hundred had no actor, quiet watches cost 4 µs a second on average.
 - A room that ticks still evaluates each player's query of presence at each tick.
-- A silent player leaves up to 8 s late if his gateway dies before it has said so, and up to 4 s late if his room moves then.
+- A silent player leaves up to 8 s late if his gateway dies before it has said so, and up to 4 s late if his room moves then. So do the players of a dead gateway, if their room moves in the next 7 s. To be exact, a move would have to carry the holds.
 - A gateway that starts a new lease asks for all its watches at that host in one turn.
 
 The disks of a killed `c06151e8` on which two players were present were opened by hand. The one who came back stayed, with no second `joined`, and the other left once. A lease that has a time is stored as it was.
