@@ -4,6 +4,7 @@ import dev.tern.core.Limits;
 import dev.tern.core.port.Address;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +46,9 @@ final class Balancer {
 
   private static final double UPROOT_COST = 0.2;
 
+  /** Of a further store group for a loop. See journal/hosts-and-leaders.md. */
+  private static final double COMMIT_COST = 0.3;
+
   /** So high that a busy shard moves only if no other would help. */
   private static final double BUSY_COST = 10;
 
@@ -77,8 +81,9 @@ final class Balancer {
   /** Finds an owner for every shard that has none. Any heir may be pressed by what it gets. */
   void place(AssignmentDraft layout, List<Address> hosts) {
     if (layout.home(0) == null) {
+      List<Address> order = zonesInTurn(hosts);
       for (int shard = 0; shard < Limits.SHARDS; shard++) {
-        layout.setHome(shard, hosts.get(shard * hosts.size() / Limits.SHARDS));
+        layout.setHome(shard, order.get(shard * hosts.size() / Limits.SHARDS));
       }
     }
     HostLoads scales = weighForHeirs(layout, hosts);
@@ -103,9 +108,30 @@ final class Balancer {
     }
   }
 
+  /**
+   * The first node of each zone, then the second of each, and so on. A store's founders deal out
+   * their groups in that order, so a shard begins on a node that has one of its replicas.
+   */
+  private List<Address> zonesInTurn(List<Address> hosts) {
+    Map<String, Integer> dealt = new HashMap<>();
+    Map<Address, Integer> turns = new HashMap<>();
+    for (Address host : hosts.stream().sorted(Comparator.comparing(Address::toString)).toList()) {
+      turns.computeIfAbsent(
+          Member.processOf(host), _ -> dealt.merge(conditions.apply(host).zone(), 1, Integer::sum));
+    }
+    return hosts.stream()
+        .sorted(Comparator.comparing(it -> turns.get(Member.processOf(it))))
+        .toList();
+  }
+
   private HostLoads weighForHeirs(AssignmentDraft layout, List<Address> hosts) {
     return new HostLoads(
-        layout, hosts, estimatedWorkPerS(), setAside, conditions.andThen(HostCondition::asHeir));
+        layout,
+        hosts,
+        estimatedWorkPerS(),
+        setAside,
+        conditions.andThen(HostCondition::asHeir),
+        groups.getAsInt());
   }
 
   /** A new coordinator has not heard from the host that is lost, whose shards were not idle. */
@@ -151,11 +177,12 @@ final class Balancer {
    * list.
    */
   void improve(AssignmentDraft layout, List<Address> hosts, long nowMs) {
-    HostLoads scales = new HostLoads(layout, hosts, workPerS, setAside, conditions);
+    HostLoads scales =
+        new HostLoads(layout, hosts, workPerS, setAside, conditions, groups.getAsInt());
     scales.limitGains();
     setAside = scales.setAside();
     int step = Math.ceilDiv(Limits.SHARDS, hosts.size() * ROUNDS_PER_SHARE);
-    if (!evacuation.step(scales, groups.getAsInt(), nowMs)
+    if (!evacuation.step(scales, nowMs)
         && !sendHome(scales, step)
         && !clearAroundHotShards(scales, 2 * step)) {
       level(scales, step);
@@ -242,13 +269,19 @@ final class Balancer {
   }
 
   private static @Nullable Move cheapestFrom(HostLoads scales, int giver) {
-    int lightest = scales.poolLightestFirst().getFirst();
+    List<Integer> pool = scales.poolLightestFirst();
     Move best = null;
     for (int shard = 0; shard < Limits.SHARDS; shard++) {
       if (scales.owner(shard) != giver || scales.pinned(shard)) {
         continue;
       }
-      for (int taker : new int[] {scales.owner(shard - 1), scales.owner(shard + 1), lightest}) {
+      int[] takers = {
+        scales.owner(shard - 1),
+        scales.owner(shard + 1),
+        pool.getFirst(),
+        firstOfGroup(scales, pool, shard)
+      };
+      for (int taker : takers) {
         if (scales.inPool(taker)
             && (!scales.inPool(giver) || helps(scales, shard, taker, excess(scales, taker)))) {
           best = cheaper(best, scales, shard, taker, excess(scales, taker));
@@ -256,6 +289,13 @@ final class Balancer {
       }
     }
     return best;
+  }
+
+  private static int firstOfGroup(HostLoads scales, List<Integer> hosts, int shard) {
+    return hosts.stream()
+        .filter(it -> scales.commitsWith(shard, it))
+        .findFirst()
+        .orElse(ShardMap.NONE);
   }
 
   private static @Nullable Move cheapestTo(HostLoads scales, int taker) {
@@ -287,13 +327,18 @@ final class Balancer {
     double cost =
         strain
             + (scales.busy(shard) ? BUSY_COST : 0)
-            + RUN_COST * scales.runsAdded(shard, taker)
+            + upkeep(scales, shard, taker)
             + (scales.home(shard) == ShardMap.NONE ? 0 : UPROOT_COST);
     return best == null || cost < best.cost() ? new Move(shard, taker, cost) : best;
   }
 
   static double costOfTaking(HostLoads scales, int shard, int taker) {
-    return excess(scales, taker) + RUN_COST * scales.runsAdded(shard, taker);
+    return excess(scales, taker) + upkeep(scales, shard, taker);
+  }
+
+  private static double upkeep(HostLoads scales, int shard, int taker) {
+    return RUN_COST * scales.runsAdded(shard, taker)
+        + (scales.addsCommit(shard, taker) ? COMMIT_COST : 0);
   }
 
   private static double excess(HostLoads scales, int host) {

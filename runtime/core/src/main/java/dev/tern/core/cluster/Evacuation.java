@@ -1,7 +1,6 @@
 package dev.tern.core.cluster;
 
 import dev.tern.core.Limits;
-import dev.tern.core.store.Store;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -43,7 +42,7 @@ final class Evacuation {
   private final Map<Integer, Stay> stays = new HashMap<>();
 
   /** Makes one round's moves, and returns whether there were any. */
-  boolean step(HostLoads scales, int groups, long nowMs) {
+  boolean step(HostLoads scales, long nowMs) {
     List<Integer> stranded =
         IntStream.range(0, Limits.SHARDS)
             .filter(it -> scales.condition(scales.owner(it)).speed() == SlowNodes.State.SLOW)
@@ -53,7 +52,7 @@ final class Evacuation {
     if (stranded.isEmpty()) {
       return false;
     }
-    Round round = new Round(scales, groups);
+    Round round = new Round(scales);
     stranded.stream().filter(scales::busy).forEach(shard -> moveBusy(round, shard, nowMs));
     stranded.stream().filter(it -> !scales.busy(it)).forEach(round::moveQuiet);
     return round.moved;
@@ -73,19 +72,14 @@ final class Evacuation {
     boolean moved;
 
     private final HostLoads scales;
-    private final int groups;
     private final List<Integer> takers;
     private final double[] ceilingsPerS;
-    private final BitSet[] groupsHosted;
     private final BitSet hasBusyShard = new BitSet();
 
-    Round(HostLoads scales, int groups) {
+    Round(HostLoads scales) {
       this.scales = scales;
-      this.groups = groups;
       takers = scales.poolLightestFirst().stream().filter(this::hasRoom).toList();
       ceilingsPerS = IntStream.range(0, scales.hosts()).mapToDouble(this::ceilingPerS).toArray();
-      groupsHosted =
-          IntStream.range(0, scales.hosts()).mapToObj(_ -> new BitSet()).toArray(BitSet[]::new);
       IntStream.range(0, Limits.SHARDS).forEach(this::count);
     }
 
@@ -114,19 +108,19 @@ final class Evacuation {
           host -> !hasBusyShard.get(host),
           Comparator.<Integer>comparingInt(
                   host -> (int) (scales.condition(host).usualLagMicros() / LAG_STEP_MICROS))
-              .thenComparing(host -> groupsHosted[host].isEmpty()) // It may have compiled nothing.
+              .thenComparing(scales::isEmpty) // It may have compiled nothing.
               .thenComparingInt(this::busy));
     }
 
     void moveQuiet(int shard) {
-      int group = Store.groupOf(shard, groups);
       boolean spills =
-          takers.stream().noneMatch(it -> groupsHosted[it].get(group) && busy(it) < SPILL_PERCENT);
+          takers.stream()
+              .noneMatch(it -> scales.commitsWith(shard, it) && busy(it) < SPILL_PERCENT);
       move(
           shard,
           host ->
               scales.carriedPerS(host) < ceilingsPerS[host]
-                  && (spills || groupsHosted[host].get(group) || groupsHosted[host].isEmpty()),
+                  && (spills || !scales.addsCommit(shard, host)),
           Comparator.comparingDouble(host -> Balancer.costOfTaking(scales, shard, host)));
     }
 
@@ -142,7 +136,6 @@ final class Evacuation {
     }
 
     private void count(int shard) {
-      groupsHosted[scales.owner(shard)].set(Store.groupOf(shard, groups));
       if (scales.busy(shard)) {
         hasBusyShard.set(scales.owner(shard));
       }

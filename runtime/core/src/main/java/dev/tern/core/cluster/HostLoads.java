@@ -2,8 +2,10 @@ package dev.tern.core.cluster;
 
 import dev.tern.core.Limits;
 import dev.tern.core.port.Address;
+import dev.tern.core.store.Store;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
@@ -51,6 +53,11 @@ final class HostLoads {
   private final double[] carriedPerS;
   private final double[] ceilingsPerS;
   private final boolean[] setAside;
+  private final int groups;
+
+  /** A group counts for the rest of the round in which its last shard leaves. */
+  private final BitSet[] groupsHosted;
+
   private double poolLoad;
   private int poolSize;
 
@@ -60,7 +67,10 @@ final class HostLoads {
       List<Address> hosts,
       double[] workPerS,
       List<Address> wereSetAside,
-      Function<Address, HostCondition> conditionOf) {
+      Function<Address, HostCondition> conditionOf,
+      int groups) {
+    this.groups = groups;
+    this.groupsHosted = hosts.stream().map(_ -> new BitSet()).toArray(BitSet[]::new);
     this.conditions = hosts.stream().map(conditionOf).toList();
     this.anySound = conditions.stream().anyMatch(it -> it.speed() == SlowNodes.State.SOUND);
     this.layout = layout;
@@ -213,6 +223,20 @@ final class HostLoads {
     return IntStream.range(0, hosts()).filter(host -> setAside[host]).mapToObj(hosts::get).toList();
   }
 
+  boolean isEmpty(int host) {
+    return groupsHosted[host].isEmpty();
+  }
+
+  /** Whether the host has a shard of this one's store group, and so commits to that already. */
+  boolean commitsWith(int shard, int host) {
+    return groupsHosted[host].get(Store.groupOf(shard, groups));
+  }
+
+  /** Whether the shard would cost the host a further commit in every beat. */
+  boolean addsCommit(int shard, int host) {
+    return !isEmpty(host) && !commitsWith(shard, host);
+  }
+
   /** How many more runs there would be if the shard went to the host: from -2 to 2. */
   int runsAdded(int shard, int host) {
     return neighboursAt(shard, owners[shard]) - neighboursAt(shard, host);
@@ -245,6 +269,7 @@ final class HostLoads {
     int owner = owners[shard];
     poolLoad += owner == ShardMap.NONE || !shunned(owner) ? sign * weight(shard) : 0;
     if (owner != ShardMap.NONE) {
+      groupsHosted[owner].set(Store.groupOf(shard, groups));
       loads[owner] += sign * weight(shard);
       carriedPerS[owner] += sign * workPerS[shard];
       residentLoads[owner] += homes[shard] == owner ? sign * weight(shard) : 0;

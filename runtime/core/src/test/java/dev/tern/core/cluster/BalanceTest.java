@@ -224,6 +224,29 @@ final class BalanceTest {
     assertThat(node.hosts).allMatch(host -> host.cutShort == 0);
   }
 
+  @Test
+  void eachGroupsShardsBeginOnOneNodeOfEachZoneAsItsReplicasDo() {
+    store.groups = 3;
+    world.zoneOf = index -> index / 3;
+    List<Node> nodes = world.serving("a", 9, 3);
+
+    for (int index = 0; index < nodes.size(); index++) {
+      assertThat(nodes.get(index).hosts).flatMap(FakeHost::groups).containsOnly(index % 3);
+    }
+  }
+
+  @Test
+  void theShardsThatMakeWayForAHotOneAddNoCommits() {
+    store.groups = 3;
+    List<Node> nodes = world.serving("a", 9, 3);
+    hosts(nodes).forEach(host -> host.workPerS = shard -> shard == 500 ? 40_000 : 120);
+
+    world.run(20_000);
+
+    assertThat(hosts(nodes)).anyMatch(host -> host.shards().equals(List.of(500)));
+    assertThat(hosts(nodes)).flatMap(FakeHost::groups).hasSize(27);
+  }
+
   private Node restartOneOfThree(Headroom headroom) {
     return restartSecond(world.serving("a", 3, 1), headroom);
   }

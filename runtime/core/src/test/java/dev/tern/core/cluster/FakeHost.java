@@ -58,6 +58,11 @@ final class FakeHost implements ShardHost {
     return shards().stream().mapToLong(workPerS::applyAsLong).sum();
   }
 
+  /** The store groups that it commits to. */
+  List<Integer> groups() {
+    return shards().stream().map(it -> Store.groupOf(it, fakeStore.groups)).distinct().toList();
+  }
+
   long runs() {
     return shards().stream().filter(shard -> shard == 0 || !serves(shard - 1)).count();
   }

@@ -4,7 +4,6 @@ import static dev.tern.core.cluster.World.hosts;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.core.Limits;
-import dev.tern.core.store.Store;
 import java.util.List;
 import java.util.function.IntToLongFunction;
 import org.junit.jupiter.api.Test;
@@ -144,9 +143,7 @@ final class SlowMachineTest {
   }
 
   private long commitStreams() {
-    return hosts(nodes).stream()
-        .flatMap(it -> it.shards().stream().map(at -> Store.groupOf(at, store.groups)).distinct())
-        .count();
+    return hosts(nodes).stream().flatMap(it -> it.groups().stream()).count();
   }
 
   private List<Node> serve(int count, int loops, IntToLongFunction workPerS) {
