@@ -42,14 +42,33 @@ And two more bytes in each heartbeat put a deputy of 200 hosts over its budget, 
 ## On real processes
 
 Three nodes and the generator shared four cores of a busy machine, with `players.toml` at 10,000 calls a second and syncs of 1 ms. The node that led both groups was stopped for 30 ms of every 50.
-These are the percentages of calls on time, in one run each. Both runs kept every promise.
+These are the percentages of calls on time, in each run. Both runs with the change kept every promise.
 
 | seconds from the first stop | before it | 0 to 5 | to 10 | to 15 | to 20 | to 25 | to 30 |
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | without | 99.7 | 67 | 48 | 52 | 49 | 48 | 49 |
 | with | 98.3 | 60 | 47 | 84 | 82 | 74 | 91 |
+| with, again | 99.5 | 66 | 70 | 99.4 | 99.6 | 99.8 | 94.6 |
 
 The node was named after 4 s, had handed over both groups after 5, and served no call after 9. Its lag was 10 to 12 ms, and its peers' at most 0.2.
+The peers lagged more in the first of those runs, and the generator was late too. We did not trace the difference further.
+
+## The full-size run's lags, replayed
+
+We fed 300 s of each region's recorded lags, three seconds late, to nine nodes of three loops in virtual time. Loops were a third busy, and more so in proportion to their calls.
+The lags did not answer to the moves, and no call was made. Each figure is the mean of five regions, and the first four are percentages of the time.
+
+| | a shard is on a machine with a lag of 0.3 ms | of 1 ms | the hot shard, of 0.3 ms | a shard is on a loop over 60% busy | shards moved |
+| --- | --- | --- | --- | --- | --- |
+| without | 20.4 | 12.7 | 31 | 0 | 0 |
+| **as kept** | 3.4 | 0.5 | 4 | 19 | 2,283 |
+| a margin of 0.6 ms | 5.2 | 0.7 | 5 | 6 | 1,546 |
+| a recovery that never doubles | 3.4 | 0.6 | 4 | 18 | 2,301 |
+| a recovery of 60 s | 3.6 | 0.6 | 3 | 34 | 1,816 |
+| full at 60% | 3.7 | 0.6 | 4 | 19 | 2,123 |
+
+So **the sound nodes need room.** With three or four of nine shunned, the rest are 52 to 63% busy, and a shard goes cold about every two minutes. We kept the smaller margin, since a loop at 60% is late with a few calls in a hundred, and such a machine with most.
+The doubling gains nothing here. It is for a machine that is slow only under load.
 
 ## Still missed
 
