@@ -103,7 +103,7 @@ public record HostBudgets(
         pool.whole,
         pool.whole.part(Long.MAX_VALUE),
         // A quarter for the filters in use, and as much for those that sweeps are building.
-        /* keyFilters= */ pool.share(15, memory / 2),
+        /* keyFilters= */ pool.share(14, memory / 2),
         /* copies= */ pool.share(7, forCopies),
         /* dormant= */ pool.share(2, forCopies / 2),
         /* copyPages= */ pool.share(1, forCopies),
@@ -118,7 +118,7 @@ public record HostBudgets(
         /* inboxes= */ pool.share(4, working),
         /* unconfirmed= */ pool.share(7, working, TIMES_A_WRITE_IS_HELD),
         /* tracking= */ pool.share(1, BURST_BYTES),
-        /* keptResults= */ pool.share(0, memory / 2),
+        /* keptResults= */ pool.share(1, memory / 2),
         /* taskMarks= */ pool.share(1, Math.max(memory / 8, LEAST_TASK_MARK_BYTES)),
         /* taskRuns= */ pool.share(1, working),
         /* ticking= */ pool.share(1, memory / 3),
