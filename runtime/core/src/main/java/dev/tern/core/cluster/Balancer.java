@@ -4,11 +4,12 @@ import dev.tern.core.Limits;
 import dev.tern.core.port.Address;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
-import java.util.function.Predicate;
+import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +46,9 @@ final class Balancer {
 
   private static final double UPROOT_COST = 0.2;
 
+  /** Of a further store group for a loop. See journal/hosts-and-leaders.md. */
+  private static final double COMMIT_COST = 0.3;
+
   /** So high that a busy shard moves only if no other would help. */
   private static final double BUSY_COST = 10;
 
@@ -52,10 +56,18 @@ final class Balancer {
 
   private record Move(int shard, int to, double cost) {}
 
+  private final Function<Address, HostCondition> conditions;
+  private final IntSupplier groups;
+  private final Evacuation evacuation = new Evacuation();
   private final double[] workPerS = new double[Limits.SHARDS];
   private final BitSet measured = new BitSet();
   private Map<Address, Integer> roundsOutOfBand = new HashMap<>();
   private List<Address> setAside = List.of();
+
+  Balancer(Function<Address, HostCondition> conditions, IntSupplier groups) {
+    this.conditions = conditions;
+    this.groups = groups;
+  }
 
   void observe(int shard, long latestPerS) {
     workPerS[shard] += (latestPerS - workPerS[shard]) * (measured.get(shard) ? SMOOTHING : 1);
@@ -69,11 +81,12 @@ final class Balancer {
   /** Finds an owner for every shard that has none. Any heir may be pressed by what it gets. */
   void place(AssignmentDraft layout, List<Address> hosts) {
     if (layout.home(0) == null) {
+      List<Address> order = zonesInTurn(hosts);
       for (int shard = 0; shard < Limits.SHARDS; shard++) {
-        layout.setHome(shard, hosts.get(shard * hosts.size() / Limits.SHARDS));
+        layout.setHome(shard, order.get(shard * hosts.size() / Limits.SHARDS));
       }
     }
-    HostLoads scales = new HostLoads(layout, hosts, estimatedWorkPerS(), setAside, _ -> true);
+    HostLoads scales = weighForHeirs(layout, hosts);
     List<Integer> orphans = new ArrayList<>();
     for (int shard = 0; shard < Limits.SHARDS; shard++) {
       if (layout.owner(shard) == null && roomAtHome(scales, shard)) {
@@ -88,11 +101,37 @@ final class Balancer {
       List<Integer> pool = scales.poolLightestFirst();
       scales.lend(shard, pool.get((pool.size() - 1) / 2));
       orphans.removeIf(it -> it == shard);
-      scales = new HostLoads(layout, hosts, estimatedWorkPerS(), setAside, _ -> true);
+      scales = weighForHeirs(layout, hosts);
     }
     if (!orphans.isEmpty()) {
       spread(scales, orphans);
     }
+  }
+
+  /**
+   * The first node of each zone, then the second of each, and so on. A store's founders deal out
+   * their groups in that order, so a shard begins on a node that has one of its replicas.
+   */
+  private List<Address> zonesInTurn(List<Address> hosts) {
+    Map<String, Integer> dealt = new HashMap<>();
+    Map<Address, Integer> turns = new HashMap<>();
+    for (Address host : hosts.stream().sorted(Comparator.comparing(Address::toString)).toList()) {
+      turns.computeIfAbsent(
+          Member.processOf(host), _ -> dealt.merge(conditions.apply(host).zone(), 1, Integer::sum));
+    }
+    return hosts.stream()
+        .sorted(Comparator.comparing(it -> turns.get(Member.processOf(it))))
+        .toList();
+  }
+
+  private HostLoads weighForHeirs(AssignmentDraft layout, List<Address> hosts) {
+    return new HostLoads(
+        layout,
+        hosts,
+        estimatedWorkPerS(),
+        setAside,
+        conditions.andThen(HostCondition::asHeir),
+        groups.getAsInt());
   }
 
   /** A new coordinator has not heard from the host that is lost, whose shards were not idle. */
@@ -137,16 +176,15 @@ final class Balancer {
    * Makes one round's few moves, if any is worth making. Every shard must have an owner in the
    * list.
    */
-  void improve(
-      AssignmentDraft layout,
-      List<Address> hosts,
-      Function<Address, Headroom> headroom,
-      Predicate<Address> pressed) {
-    HostLoads scales = new HostLoads(layout, hosts, workPerS, setAside, pressed);
-    scales.limitGains(headroom);
+  void improve(AssignmentDraft layout, List<Address> hosts, long nowMs) {
+    HostLoads scales =
+        new HostLoads(layout, hosts, workPerS, setAside, conditions, groups.getAsInt());
+    scales.limitGains();
     setAside = scales.setAside();
     int step = Math.ceilDiv(Limits.SHARDS, hosts.size() * ROUNDS_PER_SHARE);
-    if (!sendHome(scales, step) && !clearAroundHotShards(scales, 2 * step)) {
+    if (!evacuation.step(scales, nowMs)
+        && !sendHome(scales, step)
+        && !clearAroundHotShards(scales, 2 * step)) {
       level(scales, step);
     }
   }
@@ -184,7 +222,7 @@ final class Balancer {
   private static boolean clearAroundHotShards(HostLoads scales, int step) {
     boolean moved = false;
     for (int host = 0; host < scales.hosts(); host++) {
-      for (int i = 0; i < step && !scales.inPool(host); i++) {
+      for (int i = 0; i < step && scales.isSetAside(host); i++) {
         Move move = cheapestFrom(scales, host);
         if (move == null || !scales.takesMore(move.to())) {
           break;
@@ -231,13 +269,19 @@ final class Balancer {
   }
 
   private static @Nullable Move cheapestFrom(HostLoads scales, int giver) {
-    int lightest = scales.poolLightestFirst().getFirst();
+    List<Integer> pool = scales.poolLightestFirst();
     Move best = null;
     for (int shard = 0; shard < Limits.SHARDS; shard++) {
       if (scales.owner(shard) != giver || scales.pinned(shard)) {
         continue;
       }
-      for (int taker : new int[] {scales.owner(shard - 1), scales.owner(shard + 1), lightest}) {
+      int[] takers = {
+        scales.owner(shard - 1),
+        scales.owner(shard + 1),
+        pool.getFirst(),
+        firstOfGroup(scales, pool, shard)
+      };
+      for (int taker : takers) {
         if (scales.inPool(taker)
             && (!scales.inPool(giver) || helps(scales, shard, taker, excess(scales, taker)))) {
           best = cheaper(best, scales, shard, taker, excess(scales, taker));
@@ -245,6 +289,13 @@ final class Balancer {
       }
     }
     return best;
+  }
+
+  private static int firstOfGroup(HostLoads scales, List<Integer> hosts, int shard) {
+    return hosts.stream()
+        .filter(it -> scales.commitsWith(shard, it))
+        .findFirst()
+        .orElse(ShardMap.NONE);
   }
 
   private static @Nullable Move cheapestTo(HostLoads scales, int taker) {
@@ -276,9 +327,18 @@ final class Balancer {
     double cost =
         strain
             + (scales.busy(shard) ? BUSY_COST : 0)
-            + RUN_COST * scales.runsAdded(shard, taker)
+            + upkeep(scales, shard, taker)
             + (scales.home(shard) == ShardMap.NONE ? 0 : UPROOT_COST);
     return best == null || cost < best.cost() ? new Move(shard, taker, cost) : best;
+  }
+
+  static double costOfTaking(HostLoads scales, int shard, int taker) {
+    return excess(scales, taker) + upkeep(scales, shard, taker);
+  }
+
+  private static double upkeep(HostLoads scales, int shard, int taker) {
+    return RUN_COST * scales.runsAdded(shard, taker)
+        + (scales.addsCommit(shard, taker) ? COMMIT_COST : 0);
   }
 
   private static double excess(HostLoads scales, int host) {
