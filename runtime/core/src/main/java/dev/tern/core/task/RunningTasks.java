@@ -160,8 +160,8 @@ final class RunningTasks {
   }
 
   private TaskRun add(TaskName name, CallAttempt attempt, TaskLog log) {
-    RunMemory held =
-        new RunMemory(memory, budget().mostBytes() / 4, attempt.call().arguments().length);
+    TaskRunCharge held =
+        new TaskRunCharge(memory, budget().mostBytes() / 4, attempt.call().arguments().length);
     Consumer<RunEnding> onEnd =
         ending -> {
           held.end();

@@ -51,7 +51,7 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run, TimeLimits.Run {
   private final ActorType<?> type;
   private final TaskFailures failures;
   private final TaskLog log;
-  private final RunMemory memory;
+  private final TaskRunCharge memory;
   private final InDoubtUpdates exposures;
   private final OutcomeReleaser releases;
   private final TaskCalls code;
@@ -75,7 +75,7 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run, TimeLimits.Run {
       Catalog catalog,
       CallAttempt attempt,
       TaskLog log,
-      RunMemory memory,
+      TaskRunCharge memory,
       Consumer<RunEnding> onEnd) {
     this.shard = shard;
     this.first = attempt;

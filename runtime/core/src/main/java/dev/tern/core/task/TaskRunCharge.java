@@ -3,7 +3,7 @@ package dev.tern.core.task;
 import dev.tern.core.budget.BudgetShare;
 
 /** What one run of a task is taken to hold, by its arguments and the most calls it has had open. */
-final class RunMemory {
+final class TaskRunCharge {
   private static final int RUN_BYTES = 4 << 10;
   private static final int CALL_BYTES = 1500;
 
@@ -17,7 +17,7 @@ final class RunMemory {
   private boolean ended;
 
   /** No run is charged over {@code mostBytes}, so that one wide task keeps no others out. */
-  RunMemory(BudgetShare ofShard, long mostBytes, int argumentBytes) {
+  TaskRunCharge(BudgetShare ofShard, long mostBytes, int argumentBytes) {
     this.ofShard = ofShard;
     this.mostBytes = mostBytes;
     this.baseBytes = RUN_BYTES + (long) TIMES_ARGUMENTS_ARE_HELD * argumentBytes;
