@@ -75,13 +75,13 @@ A node of four cores begins at most a thousand handshakes a second, so 100,000 p
 - That a rest could be counted from the start of an evaluation, less some slack. A watch then began with a burst, and had 22 values in its first second. Only a topic that is on its pace keeps the slack.
 - That a hold could replace a lease's time. A seed had a second device take the hold and then be found silent, so `left` came 4 s after the first was closed. A hold now keeps what was owed.
 - That a lease's time is never far off. In a seed of recovery a clock was half an hour ahead, the room moved, and a guest stayed for that long. Earlier releases dated leases in the same way. Such a lease is now pulled back, as a repeating reminder is.
-- That the audit of rooms could demand 12 s of every silence. Seeds failed when a gateway died or a room moved before the silence was reported. Those cases are below, and the audit allows for just them.
+- That a move could be treated as a failover. A player who was silent then left up to 4 s late, and the audit was at first widened to suit. Holds now move with their actor, and the audit is as it was.
 
 ## What is left
 
 - A watch of a named actor that does not exist yet asks the directory twice a second, as before. In a run where about one player in a hundred had no actor, quiet watches cost 4 µs a second on average.
 - A room that ticks still evaluates each player's query of presence at each tick.
-- A silent player leaves up to 8 s late if his gateway dies before it has said so, and up to 4 s late if his room moves then. So do the players of a dead gateway, if their room moves in the next 7 s. To be exact, a move would have to carry the holds.
+- A silent player leaves up to 8 s late if his gateway dies before it has said so: [C9001](bugs/C9001-a-silent-player-leaves-late-if-his-node-dies.md).
 - A gateway that starts a new lease asks for all its watches at that host in one turn.
 
 The disks of a killed `c06151e8` on which two players were present were opened by hand. The one who came back stayed, with no second `joined`, and the other left once. A lease that has a time is stored as it was.

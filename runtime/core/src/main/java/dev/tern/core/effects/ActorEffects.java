@@ -499,7 +499,7 @@ public final class ActorEffects {
     var moving = new Answer.Refused(Answer.Cause.TIMED_OUT, "the actor is moving; try again");
     letterbox.refuseAll(moving);
     presence.refuseAll(moving);
-    leases.letAllGo();
+    leases.pack();
     dead.leave(moving);
     if (trades != null) {
       trades.retire(moving);

@@ -6,11 +6,13 @@ import dev.tern.core.call.LeasePlace;
 import dev.tern.core.port.Loop;
 import dev.tern.core.shard.Shard;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArraySet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -30,7 +32,7 @@ public final class PresenceHolds {
   private static final class Lease {
     final ActorId actor;
     final String name;
-    int holds;
+    final LongArraySet holds = new LongArraySet(1);
 
     /** The last sign of life of those who have let go. */
     long aliveAtMs = Long.MIN_VALUE;
@@ -54,7 +56,6 @@ public final class PresenceHolds {
   private final Loop loop;
   private final Consumer<ActorId> wake;
 
-  /** The longest silent comes first. */
   private final Long2ObjectLinkedOpenHashMap<Hold> holds = new Long2ObjectLinkedOpenHashMap<>(2);
 
   private final Map<ActorId, Map<String, Lease>> byActor = new HashMap<>(0);
@@ -73,7 +74,7 @@ public final class PresenceHolds {
 
   /** Takes a sign of life of a hold, and says whether there is such a one. */
   public boolean confirm(long id) {
-    Hold hold = holds.getAndMoveToLast(id);
+    Hold hold = holds.get(id);
     if (hold != null && isCurrent(hold)) {
       hold.heardAtMs = loop.millis();
       return true;
@@ -93,23 +94,50 @@ public final class PresenceHolds {
               byActor
                   .computeIfAbsent(actor, _ -> new LinkedHashMap<>(2))
                   .computeIfAbsent(name, _ -> new Lease(actor, name)));
-      hold.lease.holds++;
+      hold.lease.holds.add(id);
       hold.heardAtMs = loop.millis();
       holds.put(id, hold);
       sweepLater();
     }
   }
 
+  /** Takes up a hold that came with its actor. */
+  void adopt(ActorId actor, String name, long id, long silentMs) {
+    hold(actor, name, id);
+    holds.get(id).heardAtMs -= silentMs;
+  }
+
+  /** For how long each hold of a lease has been silent; under 0, those who have let go. */
+  Map<Long, Long> silencesOf(ActorId actor, String name) {
+    Lease lease = leaseOf(actor, name);
+    Map<Long, Long> silences = new LinkedHashMap<>();
+    for (long id : lease.holds) {
+      silences.put(id, loop.millis() - holds.get(id).heardAtMs);
+    }
+    if (lease.aliveAtMs != Long.MIN_VALUE) {
+      silences.put(0L, loop.millis() - lease.aliveAtMs);
+    }
+    return silences;
+  }
+
+  boolean knows(ActorId actor, String name) {
+    return byActor.getOrDefault(actor, Map.of()).containsKey(name);
+  }
+
+  private Lease leaseOf(ActorId actor, String name) {
+    Check.that(knows(actor, name), "a held lease of presence has no holder");
+    return Objects.requireNonNull(byActor.getOrDefault(actor, Map.of()).get(name));
+  }
+
   /** Notes the last sign of life of somebody who no longer holds a held lease. */
   void noteLife(ActorId actor, String name, long silentMs) {
-    Lease lease = byActor.getOrDefault(actor, Map.of()).get(name);
-    Check.that(lease != null, "a held lease of presence has no holder");
+    Lease lease = leaseOf(actor, name);
     lease.aliveAtMs = Math.max(lease.aliveAtMs, loop.millis() - silentMs);
   }
 
   void release(long id) {
     if (holds.remove(id) instanceof Hold hold) {
-      letGo(hold);
+      letGo(id, hold);
     }
   }
 
@@ -121,7 +149,7 @@ public final class PresenceHolds {
     Map<String, Long> released = new LinkedHashMap<>();
     Map<String, Lease> leases = byActor.get(actor);
     for (Lease lease : List.copyOf(leases.values())) {
-      if (lease.holds == 0) {
+      if (lease.holds.isEmpty()) {
         released.put(lease.name, loop.millis() - lease.aliveAtMs);
         leases.remove(lease.name);
       }
@@ -136,16 +164,16 @@ public final class PresenceHolds {
   void forget(ActorId actor) {
     untold.remove(actor);
     if (byActor.remove(actor) instanceof Map<String, Lease> leases) {
-      leases.values().forEach(it -> it.holds = 0);
+      leases.values().forEach(it -> it.holds.clear());
     }
   }
 
   private static boolean isCurrent(Hold hold) {
-    return hold.lease.holds > 0;
+    return !hold.lease.holds.isEmpty();
   }
 
-  private void letGo(Hold hold) {
-    if (isCurrent(hold) && --hold.lease.holds == 0) {
+  private void letGo(long id, Hold hold) {
+    if (hold.lease.holds.remove(id) && hold.lease.holds.isEmpty()) {
       untold.add(hold.lease.actor);
     }
   }
@@ -160,10 +188,14 @@ public final class PresenceHolds {
   private void sweep() {
     sweeping = false;
     long nowMs = loop.millis();
-    while (!holds.isEmpty() && nowMs - holds.get(holds.firstLongKey()).heardAtMs > SILENCE_MS) {
-      Hold silent = holds.removeFirst();
-      silent.lease.aliveAtMs = Math.max(silent.lease.aliveAtMs, silent.heardAtMs);
-      letGo(silent);
+    for (var each = holds.long2ObjectEntrySet().fastIterator(); each.hasNext(); ) {
+      var entry = each.next();
+      Hold hold = entry.getValue();
+      if (nowMs - hold.heardAtMs > SILENCE_MS) {
+        hold.lease.aliveAtMs = Math.max(hold.lease.aliveAtMs, hold.heardAtMs);
+        letGo(entry.getLongKey(), hold);
+        each.remove();
+      }
     }
     List.copyOf(untold).forEach(wake);
     sweepLater();

@@ -24,7 +24,7 @@ final class PlayedRoom {
     /** When it was closed, or its player or his gateway fell silent. */
     long endedMs = OPEN;
 
-    /** If it was not closed, by when its host knows of the silence. */
+    /** For a player who fell silent, by when his gateway has said so. */
     long noticedMs;
 
     /** When that gateway died, if it may not have said so yet. */

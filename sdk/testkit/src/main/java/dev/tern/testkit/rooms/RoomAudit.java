@@ -88,12 +88,9 @@ record RoomAudit(PlayedRoom room, List<Happening> log, List<Trouble> troubles, l
         "it was paid at " + paid + " for " + dueMs);
   }
 
-  /**
-   * A room that moves before it has heard of a silence waits for its watchers, as after a fault.
-   */
-  private long goneByMs(PlayedRoom.Visit visit) {
-    long afterAMoveMs = room.moves || room.isEvacuated ? visit.noticedMs + 7500 : 0;
-    return Math.max(Math.max(visit.endedMs, visit.untoldAtMs) + 12_000, afterAMoveMs) + SLACK_MS;
+  /** But for the open bug C9001, this would count from the end of every visit. */
+  private static long goneByMs(PlayedRoom.Visit visit) {
+    return Math.max(visit.endedMs, visit.untoldAtMs) + 12_000 + SLACK_MS;
   }
 
   /** No fault excuses the leave of one who watches in the actor's own region. */

@@ -2,7 +2,6 @@ package dev.tern.testkit.rooms;
 
 import dev.tern.core.caller.CallerSettings;
 import dev.tern.core.directory.Topology.Standing;
-import dev.tern.core.effects.PresenceHolds;
 import dev.tern.core.schema.Catalog;
 import dev.tern.core.shard.HostStats;
 import dev.tern.testkit.cluster.RegionShape;
@@ -185,11 +184,8 @@ public final class RoomSimulation {
                     world.random().nextLong(5000 * World.MS),
                     () -> attendThrough(any(gateways), room, visit.player));
               }
-              if (!visit.hasEnded() || visit.noticedMs > nowMs()) {
-                visit.endedMs = Math.min(visit.endedMs, nowMs());
-                visit.untoldAtMs = nowMs();
-                visit.noticedMs = nowMs() + PresenceHolds.SILENCE_MS + 500;
-              }
+              visit.endedMs = Math.min(visit.endedMs, nowMs());
+              visit.untoldAtMs = visit.noticedMs > nowMs() ? nowMs() : visit.untoldAtMs;
             });
   }
 

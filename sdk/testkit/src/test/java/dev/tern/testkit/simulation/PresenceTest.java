@@ -33,6 +33,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Who is present at an inn in the west, through faults and beside players who misbehave. */
 final class PresenceTest {
@@ -172,6 +173,34 @@ final class PresenceTest {
     scenario.world.runForMs(90_000);
 
     assertThat(history()).isEqualTo(List.of("ana came", "ana left"));
+  }
+
+  @Test
+  void aSilentPlayerLeavesInTimeThoughHisInnMovesJustBeforeThatIsNoticed() {
+    fallSilent();
+    scenario.call(scenario.inEast, InnRef.Requests.add("inn", 0).withMoveHere());
+    scenario.world.runForMs(4500);
+
+    assertThat(history()).isEqualTo(List.of("ana came", "ana left"));
+  }
+
+  @Test
+  @ExpectedToFail("C9001")
+  void orThoughHisGatewayDiesThen() {
+    fallSilent().process().kill();
+    scenario.world.runForMs(4500);
+
+    assertThat(history()).isEqualTo(List.of("ana came", "ana left"));
+  }
+
+  /** Returns her gateway, 8 s after her last sign of life. */
+  private SimClient fallSilent() {
+    SimClient gateway = scenario.newClientInWest();
+    OpenWatch watch =
+        (OpenWatch) gateway.caller().watch(InnRef.Requests.attend("inn", "ana"), _ -> {});
+    watch.wasAliveAt(gateway.process().newLoop().millis());
+    scenario.world.runForMs(8000);
+    return gateway;
   }
 
   @Test
