@@ -157,7 +157,7 @@ public final class Restore {
   }
 
   public CompletableFuture<Tally> run(Consumer<String> progress) {
-    return RetryPolicy.retry(envoy, "read the topology", envoy::look)
+    return RetryPolicy.retry(envoy, "read the topology", envoy::latest)
         .thenCompose(
             topology -> {
               // A restore that would be refused must not stop the old cluster.

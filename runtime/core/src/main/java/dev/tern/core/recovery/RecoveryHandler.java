@@ -138,7 +138,11 @@ public final class RecoveryHandler {
             result ->
                 answer.accept(
                     switch (result) {
-                      case Result.Ok<Topology> it -> new RecoveryResponse.Outlook(it.value());
+                      case Result.Ok<Topology> it -> {
+                        // So that a directory which is lost just now is given this back.
+                        host.cluster().learn(it.value());
+                        yield new RecoveryResponse.Outlook(it.value());
+                      }
                       case Result.Failed<Topology> it ->
                           new RecoveryResponse.Trouble(
                               host.cluster().directoryCheck().explain(it.reason()), false);

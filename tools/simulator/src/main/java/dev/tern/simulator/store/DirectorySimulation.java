@@ -158,10 +158,11 @@ public final class DirectorySimulation {
   }
 
   private void storm() {
+    List<StoreMachine> members = members(); // All may be down later.
     nemesis.rage();
     cluster.runMs(1_000, 5_000);
     if (world.chance(0.5)) {
-      strike(cluster.any(members()), anyFault());
+      strike(cluster.any(members), anyFault());
     }
     cluster.runMs(1_000, 8_000);
   }
