@@ -66,8 +66,10 @@ A cluster whose second region has left must not wait for it after every power cu
 | option | why not, or why |
 | --- | --- |
 | Remove the file once the configuration no longer lists the region that left | Disks that were copied before that still have it, and an operator may never tidy the list. |
-| Keep in the file the nodes that were listed, and forget those that are taken off | Built first. The next region may come at the same address, and earlier copies of the disk excuse it. |
-| **Keep them for good, and have the next region listed at another address** | Chosen. Every earlier copy of the disk then asks that node. A region that was lost already needs other addresses. |
+| Keep in the file the nodes that were listed, for good, and have the next region listed at another address | Built, and it leaves no gap. But a region could then not rejoin on its own machines, which `ForeignDiskIT` does and the manual allows. |
+| **Keep those nodes, and forget each that is taken off the list** | Chosen. Any other address is asked, and so is the same one if the list was tidied before the disk was copied. |
+
+If it was not, the disk and the configuration are both just those of a lone region after a power cut. The fault model says so.
 
 The hosts had the same gap, which nobody had named. They counted a region that had left as company, and so confirmed from the old store without asking the directory.
 

@@ -188,11 +188,16 @@ final class OldDirectoryTest {
   }
 
   @Test
-  void soTheNextRegionMustBeListedAtAnotherAddress() {
+  void onceItHasBeenTakenOffTheListItIsAskedAgainShouldItComeBack() {
     ScriptedStore.playOnOneNode(
         (cluster, episodes) -> {
           leaveAlone(cluster, episodes);
-          assertNotFounded(cluster, "af");
+          StoreMachine own = cluster.machines.getFirst();
+          own.crash(true, 100);
+          cluster.world.runForMs(10_000);
+          keepListing(cluster);
+          own.crash(true, 100);
+          assertThat(claims(cluster, own, 1)).isEmpty();
         });
   }
 

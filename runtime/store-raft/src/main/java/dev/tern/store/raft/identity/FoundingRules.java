@@ -99,7 +99,7 @@ record FoundingRules(StoreSettings settings, Map<Address, NodeIdentity> answers)
     for (Map.Entry<Address, NodeIdentity> node : answers.entrySet()) {
       if (node.getValue().overlooks(region)) {
         return waiting(
-            "waiting for store.directory on %s to name a store node of %s. Add one on each store node of that region, so that its disks of today cannot pass for a whole cluster. That needs no restart. It must not be an address that was listed there before the last other region left"
+            "waiting for store.directory on %s to name a store node of %s. Add one on each store node of that region, so that its disks of today cannot pass for a whole cluster. That needs no restart"
                 .formatted(node.getKey(), region));
       }
     }

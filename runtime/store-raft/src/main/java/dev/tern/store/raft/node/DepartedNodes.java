@@ -66,9 +66,8 @@ final class DepartedNodes {
   }
 
   /**
-   * The nodes that were listed while the directory spanned regions. Once it is all in this one
-   * again they have left, and a restart does not wait for them. The list only grows, so a node that
-   * is not on it is asked by every earlier copy of this disk too.
+   * The nodes that were listed when the directory last spanned regions, and have been ever since.
+   * Once it is all in this region again they have left, and a restart does not wait for them.
    */
   List<Address> excused() {
     return excused;
@@ -76,10 +75,11 @@ final class DepartedNodes {
 
   /** Notes where the directory is, and what the configuration now lists. */
   void review(GroupView directory, List<Address> listedAbroad) {
-    if (!directory.isAllIn(region) && !excused.containsAll(listedAbroad)) {
-      excused =
-          save(EXCUSED, Stream.concat(excused.stream(), listedAbroad.stream()).distinct().toList());
-    }
+    List<Address> next =
+        directory.isAllIn(region)
+            ? listedAbroad.stream().filter(excused::contains).toList()
+            : listedAbroad;
+    excused = next.equals(excused) ? excused : save(EXCUSED, next);
   }
 
   private List<Address> save(String name, List<Address> nodes) {
