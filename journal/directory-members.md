@@ -71,7 +71,8 @@ It needs no command, since there is nothing for an operator to know or to accept
 | 1 of 3,000 | A name got two owners: [G161](bugs/G161-a-deposed-leaders-claims-outlived-a-cold-start.md). |
 
 Then the seeds of standbys, upgrades, calls and recovery were run with a directory that lost everything at random times ([the patch](directory-members-attack.diff)). That found [G162](bugs/G162-a-rebuilt-directory-forgot-the-dead.md).
-It also showed that a change of the topology is lost if the directory goes within the second before any coordinator has seen it. `tern lose` and `tern restore` had then reported success, and had to be repeated.
+It also showed that a command's change of the topology was lost if the directory went in the second before a coordinator's next poll. The host that proposes a change now keeps it, and passes it on at once.
+With all the fixes, 3,000 fresh directory seeds passed. The attack's seeds were not run again after that last change.
 
 A second reader scripted the loss beside a promotion, a leave and restores (`RebuiltDirectoryTest`). A new cluster that awaited its backup then waited for ever, since regions with no id gave no topology. They now do.
 
