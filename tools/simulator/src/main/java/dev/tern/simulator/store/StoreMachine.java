@@ -278,7 +278,14 @@ final class StoreMachine {
   void pause(long ms) {
     if (process != null) {
       process.pause(ms);
-      process.lag(4 * ms, ms % 2 * 20_000); // Half of the machines that pause stay slow.
+      lag(ms % 2 * 4 * ms); // Half of the machines that pause stay slow.
+    }
+  }
+
+  /** Has it report for a while that it is much slower than its peers. */
+  void lag(long ms) {
+    if (process != null) {
+      process.lag(ms, 20_000);
     }
   }
 
