@@ -16,3 +16,4 @@ A call in the next second, from a region that did not hold the actor, created it
 **Cost** Each entry of claims reads the topology's regions, where it only counted them. That was not measured.
 
 **Left** By reading, `hasAllClaimsThrough` also holds in that second. So a host whose store is away just then might take an actor for absent, in a tentative view.
+Also by reading: when the topology is given back to such a log, a region that was lost since and is not yet restored is not awaited, as it would be [otherwise](G220-a-lost-regions-names-were-granted-before-its-restore.md).
