@@ -49,13 +49,8 @@ All have since been made strict again. K7's and D110's cases are marked as expec
 
 | bug | none left? | why, or the fix |
 | --- | --- | --- |
-<<<<<<< HEAD
-| O909b, C3003 | **no** | The leap hides a loss from watches, as above. Keep the version that an actor leapt from, as its event log does. |
 | U4, D204, WD10 | yes | An actor that holds a value which the count missed refuses calls, and a parameter loses only a discarded field. |
-=======
 | O909b, C3003 | yes | An actor now keeps [the versions that it leapt over](number-floors.md#watches), so a watch is always told of a loss. |
-| U4, D204, WD10 | **no** | A value that the last build confirms after the count is dropped in silence. Have an actor that holds a counted field refuse calls, or count again once the rollout has ended and say so. Letters and tasks' arguments are not counted either. |
->>>>>>> main
 | K7 | yes | [A commit now waits for a witness](witnessed-commits.md). What is left has the bytes of a power cut. |
 | D7, D110, D113 | yes | The operator's word is asked for sorted collections and for backups too, and initial values are recorded. [What is left](first-build.md#what-is-left) was never stored. |
 | D200 | yes | Code is followed through interfaces, and a class whose code cannot be followed is refused unless it is marked. |
