@@ -185,7 +185,7 @@ public final class RoomSimulation {
                     () -> attendThrough(any(gateways), room, visit.player));
               }
               visit.endedMs = Math.min(visit.endedMs, nowMs());
-              visit.untoldAtMs = visit.noticedMs > nowMs() ? nowMs() : 0;
+              visit.untoldAtMs = visit.noticedMs > nowMs() ? nowMs() : visit.untoldAtMs;
             });
   }
 
