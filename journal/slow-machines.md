@@ -77,3 +77,4 @@ The doubling gains nothing here. It is for a machine that is slow only under loa
 - The coordinator stays on a slow node, and so do a slow node's duties as a witness and its HTTP connections.
 - A new coordinator or planner forgets which nodes were recovering.
 - The simulator reports a lag for a starved or paused process. It does not derive one from its turns.
+- On a crowded test machine, three nodes of `OneRegionIT` were each named slow once, two of them for under 3 s. The tests passed, and we did not trace why. Each such spell keeps work from its node for 20 s.
