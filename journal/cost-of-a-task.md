@@ -25,7 +25,7 @@ The task's arguments (2,700 bytes) and its outcome (800) must be stored, so the 
 | The store counts a large family of keys seldom. A task deletes three rows of one, and each 16 deletes had it counted again. | 54 to 4 on each replica |
 | With few outcomes left, that family is often small enough to be indexed, so a delete asks no filter. This will not last once a shard holds many tasks' outcomes. | 66 to 12 on each replica |
 | A digest stirs each element of an array once, where it mixed it twice with MurmurHash. | 48 to 15 |
-| **All of them** | **1,870 to 1,529.** The host's loop 1,057 to 939, and applying, folding and merging 447 to 216. |
+| **All of them** | **1,870 to 1,529.** The host's loop 1,057 to 939, and applying, folding, merging and snapshots 447 to 216. |
 
 That pair had one node, 500 ends a second and 225,000 players, for 85 s. It leaves out the sweep that deleted each outcome's row 20 minutes later, which is now spared too.
 
@@ -47,10 +47,10 @@ Runs now have a budget (`TaskRunCharge`). That is tested in the simulator, and w
 
 ## Actors that only wait
 
-A copy or sequencer with anything unacknowledged was visited every 25 ms once 300 to 600 ms had passed, and each visit missed the cache a dozen times. With standbys and far links most updates wait that long.
+A copy or sequencer with anything unacknowledged was visited every 25 ms once 300 to 600 ms had passed, and each visit missed the cache a dozen times. With standbys and far links many updates wait that long.
 One whose wait is an everyday one now sits out 250 ms on a timing wheel, or until news that it holds is due. A turn that gives it something to hurry for ends the pause, and so does any change of the cluster.
 
-In a pair, on three regions 160 to 250 ms apart with 600 updates of guilds a second, `PendingWork.round` went from 23.9 to 6.9 µs a call. All CPU stayed at 900 µs, since at so small a load it is the price of rounds.
+In a pair, on three regions 160 to 250 ms apart with 600 updates of guilds a second, `PendingWork.round` went from 23.9 to 6.9 µs a call, and the hosts' loops from 408 to 384. All CPU stayed at 900 µs, since at so small a load it is the price of rounds.
 A repeat may come 225 ms later than before. The first version also paused while memory was short, and a bulk import then evicted more idle actors.
 
 **A wrong guess.** The 6% of a full-size host that reads the clock is most likely the workload, which spins on it. Here those samples and the spin's own added up to its `cpu_us`.
