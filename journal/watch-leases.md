@@ -84,4 +84,6 @@ A node of four cores begins at most a thousand handshakes a second, so 100,000 p
 - A silent player leaves up to 8 s late if his gateway dies before it has said so: [C9001](bugs/C9001-a-silent-player-leaves-late-if-his-node-dies.md).
 - A gateway that starts a new lease asks for all its watches at that host in one turn.
 
+The last code passed 2,900 fresh seeds of rooms, 60 of standbys and 60 of calls. Of 100 seeds of recovery one failed, which had no guests, on a backup that a restore refused.
+
 The disks of a killed `c06151e8` on which two players were present were opened by hand. The one who came back stayed, with no second `joined`, and the other left once. A lease that has a time is stored as it was.
