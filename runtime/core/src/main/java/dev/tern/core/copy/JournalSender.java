@@ -172,7 +172,7 @@ final class JournalSender {
   private long heldMs() {
     return link.region() == shard.host().cluster().region()
         ? 0
-        : shard.host().standby().gate().waitedMs();
+        : shard.host().standby().gate().recentWaitMs();
   }
 
   private int allowedBytes(long nowMs) {
