@@ -1,84 +1,80 @@
 # Replaced tests, and what is left of the losses
 
-The work on tasks, values, backups and remedies replaced many tests. A fault test may be replaced only by one as strict, and a bug that loses data is closed only once no fix is left to try.
-This page checks both for the changes since `c06151e8`. The judgements are model-labelled, by a model that wrote none of those changes. They come from reading, and nothing was run.
+A fault test may be replaced only by one as strict, and a bug that loses data is closed only once no fix is left to try.
+This page checks both for the changes from `d85df2907` to `75f54dff1`. The judgements are model-labelled, by a model that wrote none of those changes. They come from reading, but for [the trials](#trials-on-real-processes).
 
-## Tests that were loosened
+## Checks that are looser than they were
 
-All have since been made strict again. K7's and D110's cases are marked as expected to fail.
-
-| check | what it no longer catches | the edit that restores it |
+| check | what it no longer catches | what would restore it |
 | --- | --- | --- |
-| `SafeguardsTest#aRestoreEndsTheWatchesThatHaveSeenMore…` | The update after the restore was taken out, and **that hides a regression.** `WatchCursor.undoes`, `StandingQuery.evaluated` and `ClientWatches.checked` compare versions. One update now leaps past every old mark, so a watch that saw lost updates goes on and is not told. | Put `appendToBoth("south", 4)` back after the restore, and expect a new watch's one version to be 2 modulo 1,000,000. To pass, a watch must compare with the version that the actor leapt from. |
-| `UnjournaledKeyTest#andThoughItsCommitHasToBeSentAgain` | It draws its fault up to ten times, until the answer comes within a second. So most draws could miss, where none of three could. | Take back the body of `c06151e8`. Have the host resend an unanswered commit within the second, or script when the store reports the loss, with a case for each side of that second. |
-| The audit's `combined` | Without `vouch`, only oregon's minted keys must wait. But its nodes are marked `silent`, which excuses its tentative calls too, for 15 s and 10 s more. It also lengthens the excuses `mayPrecedeJournal` and `mayBeUnsaved`. | Pass `{ waits: 'oregon' }` in place of `silent(…)`. In `checkService`, leave out of `local` only the calls that are not of `MultiLog` and overlap a fault whose `waits` is their region. |
-| R5.b in the promises' `postgres` | After a failure at a cold actor, the line was waived for every actor while the database is down. The reason holds only for cold ones. | In `checkServedDuringFaults`, also demand R5.b of the keys `shared…` and `flurry…` when `onlyDuring("stalled-store", "cut", "every-store")`. |
-| `OnlyRegionGoesBackTest`'s marked case of K7 | It was deleted for a limit, though K7's page has a change that makes it pass. | Put `anUpdateThatWasConfirmedAsItsHostDiedIsMissedToo` back, marked. |
-| `UnknownTermsTest`'s marked case of S8 | It was deleted, and no test shows the limit that took its place. | Put `orThoughTheGroupWentOnUnderThatReleaseToo` back, unmarked, ending in `isNotEmpty()`. |
-| `EarlierBuildTest#norAListADeque` (D110) | It demanded a refusal. Its successor shows that the build is admitted, and that a later one can mend the actor. | Assert that `objectionToTypes` refuses a deque after one unmarked schema. It must then ask for `host.types_unchanged` whenever the build has a deque or a sorted collection. |
-| `BackupGapsTest#aFailoverChangesNothingInTheCut` | It crashes one host, where it crashed the whole region. `BackupCutTest` sees such a backup begin again, and does not restore it. | Add the case with all of west crashed and started, and expect both gifts on both sides. |
-| `StuckTasksIT`'s last `check`, and that of `SchemaChangeIT` after a changed constant | `run` became `attempt`, so any exit code passes. | Assert `exitCode()` is 3. |
+| `RoomAudit`'s `LeaversGo` | It was widened twice after seeds failed. The widening for rooms that move is gone, with a fix. The other stays: a silent player whose gateway dies may leave after 20 s, where the manual says 12. | A fix of [C9001](bugs/C9001-a-silent-player-leaves-late-if-his-node-dies.md), which has a marked case. Then count from the end of every visit. |
+| `StandbyTest#aStandbyThatIsAwayStopsNoCallAndSoonNoLetter` | It failed, and now idles for 6 s before its fault. Its limits are the same. So no case has a standby go while its region still feeds the spare from its start. Which change made it fail was not traced. | Keep a second case without the wait, and count the first stall in whichever round it falls. |
+| `DirectoryCheckClient` | A node that has run a second directory gives no names. Real hosts learn of that by a poll every 200 ms, so the seeds cannot show the race that [G161](bugs/G161-a-deposed-leaders-claims-outlived-a-cold-start.md) leaves. | Have a host ask its store before it answers a check. |
+| The seeds of `rollbacks` | A simulated store now says that no node has a replica, so commits wait for a witness. The judge is stricter for that, but no seed has a region of three real nodes, whose commits do not wait. Two cases of `OnlyRegionGoesBackTest` and half the seeds of `calls` do. | Call `putOnEveryNode()` in some seeds, with the former excuse. |
+| The seeds' job `LOOK_UP_OBJECT` | It became `LOOK_UP_SORTED`, so no seed has a result that a log cannot hold. Such a task is now stuck after a crash, which `TaskAttacksTest` shows. | A job whose judge accepts that it is listed, and demands that its work ran once. |
 
 ## The other replacements
 
-"Contract" means rightly changed, with a contract that was meant to change.
+"Contract" means rightly changed, with a behaviour that was meant to change.
 
 | tests | judgement | why |
 | --- | --- | --- |
-| `PlantedBugTest` | as strict | A hint must be among the case's own seeds, and meets the same predicate. All are searched if it fails. |
-| The runner's parts of a class | as strict | Each JVM deals the same sorted leaves of the discovered plan, so each case is in exactly one part. A parameterized method is one leaf. The lint is still a job of a whole run. |
-| `HostMemoryTest` | stricter | It waits 10 s, not 30. L40's case would now pass at 28 s, which is still the bug, so it rightly stays marked. |
-| `Market.audit`, `KeptReceipts`, `LayeringTest`, `CostlyJournalTest`, `LongBacklogTest`, the audit's damage to disks | as strict, or stricter | Checks were added, moved or unmarked. Receipts are matched by actor, as they are numbered. |
-| The promises' `withCounts`; `Versions.updatesIn`; `EventFollowerTest`, `SavedEventNumberTest` | contract | Versions are reduced only from the first loss on, and R117 judges the raw ones. Nothing yet checks that a raw version never falls back below its leap. |
-| `MixedSimulation` and `RestoredTradesTest`, which accept loss | contract | A restore into fewer regions now asks if a task was running. The audits of gold are the same, and half the mixed seeds restore with no such word. |
-| `DisasterScript`, `Drill`, `BackupOrderTest`, `OneLifeTest`, `GivenUpHistoryTest` | contract | The operator names the order of backups. The refusals are asserted, and so are the restored states. |
-| `BackupTest`, `RestoreCoverageTest`, `HalfRestoredTest`, `DoubtfulEffectsTest`, `ForgottenNamesTest`, the rest of `BackupGapsTest` | contract | A backup is a cut. Cases of the restore actor by actor keep that path. |
-| `RestoredErasuresTest`, `SiblingClustersTest`, `ExportIT` | contract | An erasure is final. All four marked cases are in, and an erased key must now reject updates too. |
-| `TaskShapesTest`, `JobRun`, `TaskWorkload` | contract, and stricter | Every leg must end whole, no handler may hear of an outage, and a pool's update may no longer be lost. |
-| `BlockingReplayTest`, `HalfDoneTaskTest`, `TaskAcrossBuildsTest`, `UnattendedTaskTest`, `HeapIT`, `JdkFuturesTest` | contract | A passing failure never reaches the code. A task that is listed is also checked for its reason or its state. |
-| D7's marked case | contract | With one recorded schema, no state lacks a field. With more, `UpgradeCheckTest` has the refusal. |
-| `LongAbsentBuildTest`, `NewComponentTest`, `RestingCopyDropTest`, the rest of `SchemaChangeIT` | contract | `discarded` keeps the old cases on their path, and the count has cases of its own. |
-| `RenamedSubjectKeyTest`, `LoginKeysTest`, `FollowIT`, `SocketPulseTest`, `WaitsTest` | contract | Each tolerance became a refusal or a wait, which is asserted. |
-| The cases that used `vouch`; those that now turn standbys off before `lose` | contract | Each reaches its old state another way, and keeps its assertions. Cases of the word itself are gone with it. |
-| `SilentLossesTest`, `OldDirectoryTest`, `OldStoreIT`, `StoreMachine` | contract | The guard's case passes, and a twin shows the limit. KN6's case counts leaders in every timing, but ignores the simulator's other findings. |
-| Marked cases of K16, K18, E60, K221, M17, M82, M83, C2101, E92, E120, E160, E180, E1107, D20, D113, D202, D203, KN8, U2009, U7, KN3, KN5, KN7, KN9, K10, D640 and S181 | contract | Each asserts the stated outcome. |
-| Deleted marked cases of O40, W8, and K7 in `StoreGoesBackTest` | contract | O40 and K7 have unmarked twins. W8 concerns only the sample's earlier builds. |
-| Planted bugs | contract | Five went with their code. `task-logs-made-up-key` is caught by `TaskAttacksTest#aKeyOfNoRegionEndsItsTaskAsARejectionDoes`. Its old test refunds on any failure, and a host now finds such a key invalid. |
+| The hidden outages of `UnheardUpdateTest` and `UnattendedUpdateTest` | as strict | An outcome in a header is forgotten only at a save. They now save, so as to reach the same state, and assert the same. |
+| `UnheardUpdateTest#everyOutcomeThatATaskHasHeardIsForgottenInTheEnd` | contract, at a price | It counts headers too. An idle actor now keeps up to eight outcomes until its next save, and one whose release a crash took stays for a week, not an hour. |
+| `OldTaskTest#oneThatWasLoggedWithoutItsLargeAnswersGoesNoFurther` | as strict | It waits 3 s in the cut. Without that, the first run's own update can arrive, which is no step of the retry. Its assertions are the same. |
+| `BlockingReplayTest` | contract, and stricter | Work whose result is too large is not done again. The case would see a second run by its answer and by its count. |
+| `CountedDropTest#aValueThatIsConfirmedDuringTheRolloutIsKept` | contract | No build without the field could pay it. It allows a refusal, never a 0, and demands every prize after a migration. |
+| `TaskAcrossBuildsTest`, `SchemaHistoryTest`, `BlockingCheckTest` | contract | `discarded` and `WeakHashMap` keep the old cases on their paths. The new rules have cases of their own. |
+| `OldDataIT` | contract | Formats 1 to 4 need `--types-unchanged`, and must then be as whole as before. The refusal is asserted for a backup of format 4, and for disks only in `UpgradeCheckTest`. |
+| `OldDirectoryTest` | as strict | It only gained cases. One of them, which refused a region at its former addresses, then went with [that design](remedies.md#a-region-that-was-left-alone). |
+| `RollbackSimulation`'s judge, `OnlyRegionGoesBackTest`, `UpgradeCheckTest`, `SafeguardsTest`, `ManySocketsTest`, `ClusterRoomTest` | stricter | No update is excused while a host runs on. K7's and D110's cases lost their marks, and the case that asserted K7's loss is gone. |
+| `WatchTest`, `SocketLimitTest`, `DirectoryPlannerTest`, `DirectoryIT`, `OldStoreIT`, `ExportIT`, `StandbyIT` | contract | Each has the new window, default, count, message or option, and is as exact. |
+| `StoredResultsTest`, `LostChildTaskTest`, `CutRestoreTest`, `GuestSimulation` | as strict | Each reaches its state another way, and keeps its assertions. The last no longer reads a retired member's files. |
+| `VersionLeapsTest`, and the script of P4101 | replaced | The first went with its method, and `PromotedVersionsTest` has the behaviour. `ThinLinkTest` allows a backlog 1.25 times its size, where the script allowed 3 with a standby. No real processes show P4101 now. |
+| `PlantedBugTest`, and the planted bugs | as strict | Two hints moved, and two ambushes are new. No patch was deleted, and the refreshed ones that were read plant the same bugs. |
+
+The changes from `c06151e8` to `d85df2907` were read in the same way. Nine checks had been loosened, and were made strict again. This page has them at `d85df2907`.
+
+## Trials on real processes
+
+Fifteen scripts that had shown faults of `c06151e8` ran unchanged on `0e2d283c8`, once each, on four cores of a busy machine. None showed a loss or a wrong answer.
+
+| trial | result |
+| --- | --- |
+| Six shapes of task meet an outage of 12 s | five ended whole, and the one with a bug was listed |
+| Work returns a record; a purchase meets an outage; a task pays 30,000 players | each ended, and paid once |
+| A deploy drops a value that an idle actor holds | refused |
+| An old client reads a renamed component | it fails, and `tern check` had said so |
+| A first read beside a slow disk; a client that skips pongs | no empty view in 720; he stayed present |
+| The daily reset of 300,000 players | none of 20 quests was wiped. **The script failed all the same:** a bystander's median call took 63 ms during the reset, and 3.5 ms before |
+| Two of three disks are lost | `tern lose` refused, and a promotion kept 50 of 50 |
+| A backup amid tasks; a restore after an erasure; an old `ifVersion` after a promotion | the gold was whole; the actor stayed erased; rejected |
+| Retired founders start on old disks; PostgreSQL's wraparound stop | the region served on; no shard crashed |
+
+The 2,000 seeds of backups, and the backup of a million actors, are from [before these changes](consistent-cut.md#measured), and were not repeated.
 
 ## Is a fix left to try?
 
 | bug | none left? | why, or the fix |
 | --- | --- | --- |
-| U4, D204, WD10 | yes | An actor that holds a value which the count missed refuses calls, and a parameter loses only a discarded field. |
-| O909b, C3003 | yes | An actor now keeps [the versions that it leapt over](number-floors.md#watches), so a watch is always told of a loss. |
-| K7 | yes | [A commit now waits for a witness](witnessed-commits.md). What is left has the bytes of a power cut. |
-| D7, D110, D113 | yes | The operator's word is asked for sorted collections and for backups too, and initial values are recorded. [What is left](first-build.md#what-is-left) was never stored. |
-| D200 | yes | Code is followed through interfaces, and a class whose code cannot be followed is refused unless it is marked. |
-| KN5, for one region | **no** | The loss cannot be avoided, but its silence can. The page names the fix: callees keep a record for a week, as traders do. |
-| KN4 | yes | `promote --stopped` reads a promoted guest's disks too. What no disk that is left knows to be committed is lost. |
-| G60, G61, G110 | yes | A region that was left alone and is joined again now [has a guard](remedies.md#a-region-that-was-left-alone). |
-| KN10 | yes | Every retired member is now told who replaced it. |
-| WD11 | **no** | `tern erase` can succeed before the list has the key. Refuse it without the list's folder, unless the operator says so. |
-| M8 | yes | Keys that may be of `675720e5` are in doubt. The bounds on memory are a true limit. |
-| K18, WD12 | yes | Promise 5 demands an answer that no disk holds, and a forgotten key has the bytes of a new one. |
-| E120, E160, E902, E1109, X10, U2009 | yes | What is needed was never stored. Each refuses, or deletes nothing. |
-| E151, W60, X200 | yes | What is left is the same in every run, a stated bound, or a key that was given away. |
-| O40, S8, U7, K10, KN6 | yes | The data is on no copy, two disks were bad first, or a fence lied. |
+| R9101 | **no** | A promotion can still tear a letter or a trade if only one group has gone back. Its page has the fix: a vector bears each group's last cold start. |
+| E8003 | **no** | Handlers of a plain future are not seen. Weave them, or give the context a join of its own and have the compiler refuse `allOf` in a task. |
+| E8004 | **no** | The compiler knows the type of each call of `blocking`. It could record that, or refuse a collection that is in no record. |
+| KN5, for one region | **no** | The loss cannot be avoided, but its silence can. Its page says what each call would have to bear. |
+| D113 | **no**, in part | A value that is large or shared could be recorded by its digest, and a build that changes it refused. What a release of format 6 or 7 took over was never stored. |
+| G60, G61, G110 | **no** | A region that rejoins at addresses that were never taken off the list has no guard. A design with no gap was built, and given up so that such a region may rejoin. Refusing the join until the list has been tidied is untried. |
+| G161 | **no** | A region that ran a second directory can answer a check before it stops, as above. |
+| A9005 | **no** | By reading, a tentative view can take an actor for absent in one second. `hasAllClaimsThrough` needs the condition that claims got. |
+| C9001 | **no** | Its page has two fixes. `c06151e8` did not have it. |
+| A stored result whose type has changed | **no** | It is [misread](counting-drops.md#results-that-old-clients-read) if its bytes happen to be a whole value of the new type. Refuse every change of an update's bare result, or store the mark with it. |
+| G162 | **no** | Old disks of the directory that lack only the names of actors which died with a region give no sign, so a task can run twice. Treat every cold start after a restore as forgetful. |
+| KN10 | **no**, in part | Only the last 32 retired nodes are told, which is a chosen bound. Those that retired before disk format 8 were never recorded. |
+| U4, D204, WD10, E8006 | yes | No value is lost. An actor that raced the count refuses calls until the next deploy. |
+| O909b, C3003, K7, KN4, WD11, D7, D110, D200, M8 | yes | Each has had the fix that was left. What remains is on no copy, has the bytes of a power cut, or rests on an operator's word. |
+| K18, WD12, E120, E160, E902, E1109, X10, U2009, E151, W60, X200, O40, S8, U7, K10, KN6 | yes | As at `d85df2907`. Only the verdicts at the heads of most of these pages were read again. |
 
-The other pages of these losses admit nothing that is left.
+## The promises
 
-## The README and the promises
+`docs/promises.md` is stronger in two places: a commit waits for a witness, and a watch that saw a lost update always ends.
 
-The known issues omit these open losses and wrong answers. None is a limit that no system avoids.
-
-- The watch that is not told of a loss, and what is left above of U4, K7, D113, D200, KN5, G60 and M8.
-- With `allOf`, one branch's rejection hides a bug in its neighbour, so the task ends half done and is not listed.
-- An old Java client misreads a bare result whose `long` became a `double`. Only `tern check` says so.
-
-`docs/promises.md` gives up nothing beyond the limits that it was meant to state, and the host's budget of memory. Three of its statements go too far.
-
-| statement | what is so |
-| --- | --- |
-| "A watch that has seen more than the actor now has ends" | Not once the actor has had one update. |
-| "Nobody who is left had heard of the last updates", among what no system avoids | K7's fix avoids the 0.3 s within a region. |
-| "The disks alone suffice if they are from a time at which every other region had left", likewise | The configuration could tell, as it does at the first join. |
+It is weaker in one. Among what no system avoids, it now has the region that comes back at the same addresses. That is a choice, as G60's row says, and belongs among the known issues.
