@@ -76,3 +76,8 @@ But the loops were 80% busy, steal was three times as high, and fewer calls were
 | waiting | Host a shard where its group is led, so that a commit crosses the network once. |
 | busy | Standbys that only log, fewer bytes at home, and a host that does not visit what has nothing to do. |
 | full disks | Spread standbys over regions, and let a guest give way before the home's replica fails. |
+
+## The second question
+
+Work now [leaves a slow machine](slow-machines.md), and commits [wait for a witness](witnessed-commits.md). Only separate machines are starved in this way, and only regions of over three nodes have that wait.
+Does the first make calls punctual at full size, or does it only make actors cold? What does the second cost?
