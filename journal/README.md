@@ -29,6 +29,7 @@ The *starting design* that some pages depart from was a plan made before the cod
 - [Keys of regions that never joined](unknown-regions.md)
 - [Effects: letters, reminders and deletion live in the header](effects.md)
 - [Watching: a standing query, and a mark that the watcher keeps](watching.md)
+- [Idle players: leases for watches and presence](watch-leases.md)
 - [Dated calls](dated-calls.md)
 - [The region's clock](region-clock.md)
 - [Checking the directory after a cold start](directory-check.md)
@@ -45,6 +46,7 @@ The *starting design* that some pages depart from was a plan made before the cod
 - [Trades](trades.md)
 - [The standby's protocol](standby.md)
 - [Replacing a standby without giving up the old one](standby-succession.md)
+- [A task's step abroad waits at its receiver](early-messages.md)
 - [A record for each player, and not for each update](numbered-keys.md)
 
 ## Storage
@@ -118,6 +120,9 @@ The *starting design* that some pages depart from was a plan made before the cod
 - [Less inlining, and huge pages: neither is in use](inlining-and-huge-pages.md)
 - [A second trial, from the documents alone](second-trial.md)
 - [Shards follow capacity](mixed-machines.md)
+- [Work leaves a slow machine](slow-machines.md)
+- [Where a shard is hosted, beside its group](hosts-and-leaders.md)
+- [What a task, a move and a waiting actor cost](cost-of-a-task.md)
 - [Built, and not landed](unlanded.md)
 - [What the fixes since 77c1a9ed cost](cost-of-format-7.md)
 

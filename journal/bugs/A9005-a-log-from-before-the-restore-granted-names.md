@@ -1,6 +1,6 @@
 # A9005. A directory's log from before the restore granted names, and one got two owners
 
-**Fixed.** No release had it.
+**Partly fixed.** No release had it.
 
 **Showed** A cluster had been restored from a whole backup. Its directory then went on from a log in which it still awaited that backup, as old disks or [a rebuild](../directory-members.md) can make it.
 A call in the next second, from a region that did not hold the actor, created it again and was confirmed.

@@ -1,6 +1,6 @@
 # G161. A deposed leader's claims outlived a cold start, and a name got two owners
 
-**Fixed.**
+**Partly fixed.**
 
 **Showed** In directory seed 693 the leader was cut off, and logged claims that it never committed. Its successor granted a name. Every disk that held that grant was then lost,
 and the directory went on from the deposed leader's log. Another region was granted the same name. In `c06151e8` it takes an empty disk and an old one.

@@ -1,6 +1,6 @@
 # G162. A rebuilt directory forgot the actors that had died with a region, and a task ran twice
 
-**Fixed.**
+**Partly fixed.**
 
 **Showed** A region was lost and restored, and one of its actors was in no backup. The directory then lost all its disks. A repeat of that actor's task ran again, and updated a survivor twice.
 In another seed a region still had a hint of such an actor, and its calls timed out for good.

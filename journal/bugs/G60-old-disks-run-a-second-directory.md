@@ -1,6 +1,6 @@
 # G60. Old disks of the founding region ran a second directory, which gave away other regions' names
 
-**Fixed,** also for a region that [was left alone](../remedies.md#a-region-that-was-left-alone).
+**Partly fixed.** A region that [was left alone](../remedies.md#a-region-that-was-left-alone) is guarded, unless another rejoins at addresses that it never took off its list.
 
 A second region joins only once the first [lists it](../remedies.md), so old disks wait for it. What this page calls left takes the configuration going back too, which is a limit of [the fault model](../../docs/promises.md#what-no-system-avoids).
 

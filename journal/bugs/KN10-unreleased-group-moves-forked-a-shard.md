@@ -1,6 +1,6 @@
 # KN10. Moving shards between store groups forked a shard
 
-**Fixed.**
+**Partly fixed.**
 
 It was [S5](S5-old-disks-and-a-move.md), and no shard had moved.
 

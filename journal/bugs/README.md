@@ -4,7 +4,7 @@ These are the bugs that were known in `675720e5` or `77c1a9ed`, and those that w
 Each page says how its bug showed, its cause, its fix and its test. [The known issues](../../README.md#known-issues) list those that are open,
 and [the results](../../docs/waits.md) say what the fixes cost.
 
-Of 713 bugs, 596 are fixed, 15 are stated limits, 75 are partly fixed and 27 are open.
+Of 721 bugs, 596 are fixed, 15 are stated limits, 84 are partly fixed and 26 are open.
 A bug counts as partly fixed if its page admits that any of it is left, other than a limit that the manual states. The list is not complete: each area that was read closely gave more.
 
 A test class in the last column has a case that is marked `@ExpectedToFail` with the bug's id. `./tern bugs ID` runs [a script](../../tests/bugs/README.md) on real processes.
@@ -15,7 +15,7 @@ The figures and causes on the page of an untried bug are from `675720e5`, unless
 [The status](../status.md) has the work in hand. The README lists every open bug. The losses and wrong answers come first. Then, in this order:
 
 1. **Worse than in `77c1a9ed`:** P-19, T2002 and P-17, which came with standbys as the default, and the rest of M2101. Since the last change for T2002, two of three peaks had about 20 more refusals, which is untraced.
-2. **Nodes that end, and hangs:** an attempt at the rest of E221 failed. E91, T1, E23, L23, E19, KN18, S3101 and P4101 have had none. S880 and KN17 have not been run since [the host's budget](../memory-budget.md).
+2. **Nodes that end, and hangs:** an attempt at the rest of E221 failed. E91, T1, E23, L23, E19, KN18 and S3101 have had none. S880 and KN17 have not been run since [the host's budget](../memory-budget.md).
 3. **Refusals:** M12, M11, M74, M34, O2004, R1001 and KN20. No code has been tried for what is left of them.
 4. **Tests that have failed now and then:** `SocketTest` (L9), `DirectoryIT` (T1001), and the quick audit and `EmptyDisksIT` (T2001). Then what is left of the loosened checks (WC1).
 
@@ -229,9 +229,9 @@ These are suspicions from reading, or places where nobody has looked.
 | [M83](M83-a-stand-ins-view-goes-back.md) | A state that only a stand-in had shown was taken back by a failover. | fixed | |
 | [M84](M84-last-updates-move-a-bequeathed-verdict.md) | A leaving region's last updates could have its heir call a decided update lost. | fixed | |
 | [W60](W60-a-tasks-version-is-not-remembered.md) | After a task of a shared actor, its caller was shown an older view. | fixed | |
-| [G60](G60-old-disks-run-a-second-directory.md) | Old disks of the founding region ran a second directory, which gave away other regions' names. | fixed | |
-| [G61](G61-a-second-directory-runs-on.md) | A second directory on old disks ran on, stopped the true one, and could grant a name twice. | fixed | |
-| [G110](G110-names-of-a-second-directory-were-granted-again.md) | After a second directory had given way, its actors lived twice. | fixed | |
+| [G60](G60-old-disks-run-a-second-directory.md) | Old disks of the founding region ran a second directory, which gave away other regions' names. | **partly fixed** | |
+| [G61](G61-a-second-directory-runs-on.md) | A second directory on old disks ran on, stopped the true one, and could grant a name twice. | **partly fixed** | |
+| [G110](G110-names-of-a-second-directory-were-granted-again.md) | After a second directory had given way, its actors lived twice. | **partly fixed** | |
 | [G150](G150-a-second-directory-was-never-told.md) | A second directory that shared no member with the true one never gave way. | fixed | |
 | [D23](D23-a-malformed-call-took-an-update-out-of-a-view.md) | A malformed call took an unsavable update out of a view, and the update was then confirmed. | fixed | |
 | [U19](U19-a-query-changed-the-state.md) | A query's change to the state was saved, or made regions differ at one version. | fixed | |
@@ -681,7 +681,7 @@ These are suspicions from reading, or places where nobody has looked.
 | [KN7](KN7-a-restore-into-a-new-cluster-fences-nothing.md) | A restore into a new cluster fences nothing. | a stated limit |
 | [KN8](KN8-an-update-that-is-not-deterministic-can-pass.md) | An update that is not deterministic can pass both the compiler and the test kit. | a stated limit |
 | [KN9](KN9-a-replaced-site-shows-old-views-until-it.md) | A replaced site shows old views until it hears of its promotion. | a stated limit |
-| [KN10](KN10-unreleased-group-moves-forked-a-shard.md) | Moving shards between store groups forked a shard. | fixed |
+| [KN10](KN10-unreleased-group-moves-forked-a-shard.md) | Moving shards between store groups forked a shard. | **partly fixed** |
 | [KN11](KN11-in-an-unsecured-cluster-anyone-who-reaches-terns.md) | In an unsecured cluster anyone who reaches Tern's port can pose as a node. | **open** |
 | [KN12](KN12-a-stolen-node-key-reads-and-changes-everything.md) | A stolen node key reads and changes everything and cannot be revoked singly, open connections are not checked again, a stolen token works until it expires or its key is retired. | **open** |
 | [KN13](KN13-a-flood-makes-bystanders-up-to-4-s.md) | A flood makes bystanders up to 4 s late before rate limits act. | **open** |
@@ -756,7 +756,7 @@ These are suspicions from reading, or places where nobody has looked.
 | [R3102](R3102-an-inherited-erasure-deleted-a-later-actor.md) | An inherited erasure deleted an actor that was created later. | fixed |
 | [R3103](R3103-a-restore-killed-reminders-that-were-not-due.md) | A restore set aside reminders that could not have fired. | fixed |
 | [O3008](O3008-an-emptied-founder-never-rejoined-its-guest-stores.md) | A holder's emptied founder never rejoined its guest stores. | fixed |
-| [P-17](P-17-standbys-make-a-task-run-out-of-time.md) | With standbys, a task with a few steps abroad runs out of time. | **open** |
+| [P-17](P-17-standbys-make-a-task-run-out-of-time.md) | With standbys, a task with a few steps abroad runs out of time. | **partly fixed** |
 | [S3101](S3101-two-full-disks-mended-in-turn-wait-for-the-absent.md) | With one node down, two full disks that are mended by restarts in turn leave the region waiting for that node. | **open** |
 | [S3102](S3102-readyz-stays-200-though-commits-take-over-8-s.md) | `/readyz` stayed 200 though commits took over 8 s. | fixed |
 | [S3103](S3103-a-held-actor-that-rested-forgot-its-hold-was-old.md) | A held actor that had rested refused late, and blamed the store. | fixed |
@@ -786,7 +786,7 @@ These are suspicions from reading, or places where nobody has looked.
 | [P4001](P4001-a-wrong-clock-shrank-stale-ms.md) | A wrong clock shrank `staleMs`. | fixed |
 | [P4201](P4201-the-check-timed-a-receipt-from-another-ones-call.md) | The check timed a receipt from another receipt's call. | fixed |
 | [O4103](O4103-a-finished-task-used-a-version-from-before-the-restore.md) | A task that was finished after a restore used a version from before it. | fixed |
-| [P4101](P4101-repeats-choke-a-thin-link.md) | Repeated backlogs choke a thin link. | **open** |
+| [P4101](P4101-repeats-choke-a-thin-link.md) | Repeated backlogs choke a thin link. | fixed |
 | [T4001](T4001-a-recovery-seed-misjudges-a-receipt.md) | A recovery seed fails on the receipt of a missing tentative update. | fixed |
 | [C5703](C5703-a-skipped-pong-ended-a-presence.md) | A live player left because his client skipped a pong. | fixed |
 | [E5702](E5702-a-late-reset-erased-confirmed-progress.md) | A late daily reset erased what was confirmed after its hour. | fixed |
@@ -810,8 +810,16 @@ These are suspicions from reading, or places where nobody has looked.
 | [E8010](E8010-a-task-behind-an-unreadable-actor-was-not-listed.md) | A task that waited for an unreadable actor was not listed. | fixed |
 | [B8006](B8006-two-restores-gave-out-the-same-versions.md) | Two restores of one backup gave out the same versions. | fixed |
 | [B8007](B8007-a-directory-that-went-back-in-a-restore-gave-names-away.md) | A directory that went back in a new cluster's restore gave its names away. | fixed |
-| [G161](G161-a-deposed-leaders-claims-outlived-a-cold-start.md) | A deposed leader's claims outlived a cold start, and a name got two owners. | fixed |
-| [G162](G162-a-rebuilt-directory-forgot-the-dead.md) | A rebuilt directory forgot the actors that had died with a region, and a task ran twice. | fixed |
+| [G161](G161-a-deposed-leaders-claims-outlived-a-cold-start.md) | A deposed leader's claims outlived a cold start, and a name got two owners. | **partly fixed** |
+| [G162](G162-a-rebuilt-directory-forgot-the-dead.md) | A rebuilt directory forgot the actors that had died with a region, and a task ran twice. | **partly fixed** |
+| [A9001](A9001-a-copy-cut-short-kept-erased-rows.md) | A copy that was cut short kept erased rows. | fixed |
+| [A9002](A9002-a-rebuilt-directory-never-took-its-backup.md) | A new cluster whose directory was rebuilt never took its backup. | fixed |
+| [A9003](A9003-a-backlog-kept-every-entry-in-memory.md) | A standby's replica could keep every entry in its memory. | fixed |
+| [A9004](A9004-an-abandoned-copy-kept-its-room.md) | A copy that was abandoned kept its room on the disk. | fixed |
+| [A9005](A9005-a-log-from-before-the-restore-granted-names.md) | A directory's log from before the restore granted names, and one got two owners. | **partly fixed** |
+| [C9001](C9001-a-silent-player-leaves-late-if-his-node-dies.md) | A silent player leaves late if his node dies before it has noticed. | **open** |
+| [R9101](R9101-a-restart-on-old-disks-tears-the-standbys-cut.md) | A restart on old disks can tear the standby's cut. | **partly fixed** |
+| [S3110](S3110-a-shard-that-only-read-missed-an-old-database.md) | A shard that only read never found out that its database had gone back. | fixed |
 
 ## Other names of the same bugs
 
