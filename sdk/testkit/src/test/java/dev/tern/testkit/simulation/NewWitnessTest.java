@@ -60,14 +60,17 @@ final class NewWitnessTest {
   void aLargeRegionThatIsCutOffBearsTheLossOfOneWitnessAfterAnother() {
     SimRegion west = start();
     assertThat(appendIn(west, 1)).isInstanceOf(Answer.Confirmed.class);
+    // It joins now, since all of the region's seeds may be among the lost.
+    SimClient client = west.connect(CallerSettings.defaults());
     cutOff(west);
     for (SimNode witness : witnessesOf(west)) {
       witness.losePower();
       world.runForMs(3000);
     }
     hostOfPurse(west).losePower();
+    world.runForMs(10_000);
 
-    assertThat(appendIn(west, 2)).isInstanceOf(Answer.Confirmed.class);
+    assertThat(ask(client, append(2))).isInstanceOf(Answer.Confirmed.class);
   }
 
   /** Of 13 nodes: the first of each zone by name, and the second of two. */
@@ -115,7 +118,10 @@ final class NewWitnessTest {
 
   /** By a new client, which knows of no assignment that the store has lost. */
   private Answer ask(SimRegion region, Request request) {
-    SimClient client = region.connect(CallerSettings.defaults());
+    return ask(region.connect(CallerSettings.defaults()), request);
+  }
+
+  private Answer ask(SimClient client, Request request) {
     world.runForMs(5000);
     List<Answer> answers = new ArrayList<>();
     client.caller().call(request, answers::add);
