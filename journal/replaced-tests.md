@@ -30,6 +30,7 @@ This page checks both for the changes from `d85df2907` to `75f54dff1`. The judge
 | `RollbackSimulation`'s judge, `OnlyRegionGoesBackTest`, `UpgradeCheckTest`, `SafeguardsTest`, `ManySocketsTest`, `ClusterRoomTest` | stricter | No update is excused while a host runs on. K7's and D110's cases lost their marks, and the case that asserted K7's loss is gone. |
 | `WatchTest`, `SocketLimitTest`, `DirectoryPlannerTest`, `DirectoryIT`, `OldStoreIT`, `ExportIT`, `StandbyIT` | contract | Each has the new window, default, count, message or option, and is as exact. |
 | `StoredResultsTest`, `LostChildTaskTest`, `CutRestoreTest`, `GuestSimulation` | as strict | Each reaches its state another way, and keeps its assertions. The last no longer reads a retired member's files. |
+| `NewWitnessTest#aLargeRegionThatIsCutOffBearsTheLossOfOneWitnessAfterAnother` | as strict | Its client joins before the losses. Shards now begin elsewhere, so the case had killed all three seeds of a new one. |
 | `VersionLeapsTest`, and the script of P4101 | replaced | The first went with its method, and `PromotedVersionsTest` has the behaviour. `ThinLinkTest` allows a backlog 1.25 times its size, where the script allowed 3 with a standby. No real processes show P4101 now. |
 | `PlantedBugTest`, and the planted bugs | as strict | Two hints moved, and two ambushes are new. No patch was deleted, and the refreshed ones that were read plant the same bugs. |
 
@@ -51,7 +52,7 @@ Fifteen scripts that had shown faults of `c06151e8` ran unchanged on `0e2d283c8`
 | A backup amid tasks; a restore after an erasure; an old `ifVersion` after a promotion | the gold was whole; the actor stayed erased; rejected |
 | Retired founders start on old disks; PostgreSQL's wraparound stop | the region served on; no shard crashed |
 
-The 2,000 seeds of backups, and the backup of a million actors, are from [before these changes](consistent-cut.md#measured), and were not repeated.
+The backup of a million actors is from [before these changes](consistent-cut.md#measured), and was not repeated.
 
 ## Is a fix left to try?
 
@@ -77,4 +78,4 @@ The 2,000 seeds of backups, and the backup of a million actors, are from [before
 
 `docs/promises.md` is stronger in two places: a commit waits for a witness, and a watch that saw a lost update always ends.
 
-It is weaker in one. Among what no system avoids, it now has the region that comes back at the same addresses. That is a choice, as G60's row says, and belongs among the known issues.
+A region that comes back at the same addresses is among the known issues, and not among what no system avoids.

@@ -81,3 +81,41 @@ But the loops were 80% busy, steal was three times as high, and fewer calls were
 
 Work now [leaves a slow machine](slow-machines.md), and commits [wait for a witness](witnessed-commits.md). Only separate machines are starved in this way, and only regions of over three nodes have that wait.
 Does the first make calls punctual at full size, or does it only make actors cold? What does the second cost?
+
+## The second run
+
+**In short: commits lost half their tail, and updates were no more punctual. Moving work made actors cold, and small disks then stopped frankfurt's verdicts.** It is a diagnosis, and no verdict on safety.
+
+It was of `b3f532f9`, on other machines: twelve servers in virginia, nine elsewhere, and two generators of 6 cores in each region. We gave the generators too little time, so six missed the start. We stopped the other four after 110 s, and began again on the same data, with warm JVMs.
+So nothing was read back. Each generator found rules 1 to 3 to hold for its own answers. The standbys of oregon and frankfurt in virginia had stopped before the run, so the bytes and CPU below lack some of their work, and have the spares' instead.
+
+| | first run | second run |
+| --- | --- | --- |
+| loading: half of the generators; 90%; the last | 431, 488, 488 s | 305, 415, 415 s |
+| a commit, from 60 s to the first fault: p50, p99 | 13, 114 ms | 14, 50 ms |
+| a call at its host, then: p50, p90, p99 | 18, 161, 983 ms | 15, 35, 317 ms |
+| a call, over the whole peak: p50, p99 | 34, 954 ms | 29, 954 ms |
+| players' reads and updates on time | 20%, 14% | 36%, 16% |
+| computing, sending, disk, stolen, idle, from 60 s | 21, 23, 2, 17, 36% | 18, 25, 1, 15, 41% |
+| Tern's cores then, and the tunnels' | 76, 25 | 69, 25 |
+| actors loaded a second, then | 26,000 | 98,000 |
+| the longest wait in the kill, the pause and the power loss | 8.1, 11.5, 8.6 s | 4.9, 11.5, 11.4 s |
+| tentative updates with no verdict in time | 107,000 | 11,100,000 |
+| windows that the control missed, of 120 | 91 | 71 |
+
+The machines differ, and many changes lie between the two, so no row is the gain of one change.
+
+- **Slow machines were emptied, and the tail of commits halved.** But 35 shards moved each second, so nearly four times as many actors were loaded, and the readers took 7.7 cores for 3.4. The machines that took the work became slow in their turn.
+- **The median commit is the wall.** At 14 ms it leaves an update no time: three hops of 2 to 4 ms, of which one is now the witness's, a sync and two beats. In frankfurt even the control's median was 15 ms, so no design passes there. Where the control took 5 to 7 ms, Tern's call should take under 14.
+- **Guests gave way, and the lobby stopped** ([T9001](bugs/T9001-verdicts-stop-while-standby-and-spare-lack-disk.md)). Virginia's guests used only nine of its twelve nodes, and one disk filled all the same.
+- **The generators still lagged,** for 28% of late calls, and for most of frankfurt's. Twice as many did not help, so it is not their number. That is untraced.
+
+## What stands in the way
+
+| | the measurement | next |
+| --- | --- | --- |
+| The machines | The control missed most windows in both runs | Choose machines by their steal under load, and give the generators the best. Report the share of Tern's misses where the control passed. |
+| A commit's hops | 14 ms against the control's 5 to 7 | Trace one update on three such machines. Host on the leader's node, and let its followers' answers stand for the witness's. |
+| Cold actors after a move | 98,000 loads a second | Move less, or carry a shard's resting actors along. |
+| Disk | 24 GiB does not hold a region's share and two guests' | Spread guests over all nodes, and place standbys by room. |
+| The hosts' CPU | 57 µs a call, against 23 on one machine | Profile at real numbers of actors. |
