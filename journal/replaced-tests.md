@@ -8,7 +8,6 @@ This page checks both for the changes from `d85df2907` to `75f54dff1`. The judge
 | check | what it no longer catches | what would restore it |
 | --- | --- | --- |
 | `RoomAudit`'s `LeaversGo` | It was widened twice after seeds failed. The widening for rooms that move is gone, with a fix. The other stays: a silent player whose gateway dies may leave after 20 s, where the manual says 12. | A fix of [C9001](bugs/C9001-a-silent-player-leaves-late-if-his-node-dies.md), which has a marked case. Then count from the end of every visit. |
-| `StandbyTest#aStandbyThatIsAwayStopsNoCallAndSoonNoLetter` | It failed, and now idles for 6 s before its fault. Its limits are the same. So no case has a standby go while its region still feeds the spare from its start. Which change made it fail was not traced. | Keep a second case without the wait, and count the first stall in whichever round it falls. |
 | `DirectoryCheckClient` | A node that has run a second directory gives no names. Real hosts learn of that by a poll every 200 ms, so the seeds cannot show the race that [G161](bugs/G161-a-deposed-leaders-claims-outlived-a-cold-start.md) leaves. | Have a host ask its store before it answers a check. |
 | The seeds of `rollbacks` | A simulated store now says that no node has a replica, so commits wait for a witness. The judge is stricter for that, but no seed has a region of three real nodes, whose commits do not wait. Two cases of `OnlyRegionGoesBackTest` and half the seeds of `calls` do. | Call `putOnEveryNode()` in some seeds, with the former excuse. |
 | The seeds' job `LOOK_UP_OBJECT` | It became `LOOK_UP_SORTED`, so no seed has a result that a log cannot hold. Such a task is now stuck after a crash, which `TaskAttacksTest` shows. | A job whose judge accepts that it is listed, and demands that its work ran once. |
@@ -31,6 +30,7 @@ This page checks both for the changes from `d85df2907` to `75f54dff1`. The judge
 | `WatchTest`, `SocketLimitTest`, `DirectoryPlannerTest`, `DirectoryIT`, `OldStoreIT`, `ExportIT`, `StandbyIT` | contract | Each has the new window, default, count, message or option, and is as exact. |
 | `StoredResultsTest`, `LostChildTaskTest`, `CutRestoreTest`, `GuestSimulation` | as strict | Each reaches its state another way, and keeps its assertions. The last no longer reads a retired member's files. |
 | `NewWitnessTest#aLargeRegionThatIsCutOffBearsTheLossOfOneWitnessAfterAnother` | as strict | Its client joins before the losses. Shards now begin elsewhere, so the case had killed all three seeds of a new one. |
+| `StandbyTest#aStandbyThatIsAwayStopsNoCallAndSoonNoLetter` | restored | It had been given a wait of 6 s after it failed. The case without that wait is back, marked as [R9102](bugs/R9102-a-second-letter-waits-when-a-standby-goes-early.md). |
 | `VersionLeapsTest`, and the script of P4101 | replaced | The first went with its method, and `PromotedVersionsTest` has the behaviour. `ThinLinkTest` allows a backlog 1.25 times its size, where the script allowed 3 with a standby. No real processes show P4101 now. |
 | `PlantedBugTest`, and the planted bugs | as strict | Two hints moved, and two ambushes are new. No patch was deleted, and the refreshed ones that were read plant the same bugs. |
 

@@ -4,7 +4,7 @@ What has been measured, missed and not run since `c06151e8`. [The known issues](
 
 ## Next
 
-1. The losses and wrong answers that have [a fix left to try](replaced-tests.md#is-a-fix-left-to-try): R9101, C9001 (a regression), A9005, G60, G161, G162, E8003, E8004, KN5, D113, KN10, and a stored result whose type changed. Then [T9001](bugs/T9001-verdicts-stop-while-standby-and-spare-lack-disk.md), which is new too, and [five looser checks](replaced-tests.md#checks-that-are-looser-than-they-were).
+1. The losses and wrong answers that have [a fix left to try](replaced-tests.md#is-a-fix-left-to-try): R9101, C9001 (a regression), A9005, G60, G161, G162, E8003, E8004, KN5, D113, KN10, and a stored result whose type changed. Then [T9001](bugs/T9001-verdicts-stop-while-standby-and-spare-lack-disk.md), which is new too, and R9102 and [four looser checks](replaced-tests.md#checks-that-are-looser-than-they-were).
 2. [B9101](bugs/B9101-a-restored-region-never-served-some-shards.md), a hang after a restore. Also, two fresh seeds of `recovery` failed and were not traced. They were run on other commits, so they will not replay: a restore into a cluster whose regions were still joining, and a refused backup.
 3. Why a call at a region's load costs no less than in `c06151e8`, though it did at `2a2abd25`.
 4. [What stands in the way of the peak](where-time-goes.md#what-stands-in-the-way), and failovers that refuse nothing.
@@ -75,7 +75,7 @@ Each was tried beside deploys, promotions, restores and leaves, as far as this s
 ## Missed, of the house
 
 - The tests take 22 minutes, and have not run on two cores. The manual is no shorter. The audit's [move](audit-move.md) is incomplete, and the scripts in `tests/lint/old-files.txt` are still excused from the lint.
-- `OwnedActor`, `ActorEffects`, `OwnershipRecord`, `Copy`, `CopyReplicator`, `BatchOrderer`, `ShardMeta` and `TaskRun` are not split.
+- `OwnedActor`, `ActorEffects`, `OwnershipRecord`, `Copy`, `CopyReplicator`, `CallMessage`, `BatchOrderer`, `ShardMeta` and `TaskRun` are not split.
 - The memory budget is no proof. Followers' logs, peers' queues and promoted hosts lie outside it. That the budget for tasks' runs ends a collapse on small heaps is shown only in the simulator.
 
 ## Not run

@@ -4,7 +4,7 @@ These are the bugs that were known in `675720e5` or `77c1a9ed`, and those that w
 Each page says how its bug showed, its cause, its fix and its test. [The known issues](../../README.md#known-issues) list those that are open,
 and [the results](../../docs/waits.md) say what the fixes cost.
 
-Of 723 bugs, 596 are fixed, 15 are stated limits, 84 are partly fixed and 28 are open.
+Of 724 bugs, 596 are fixed, 15 are stated limits, 84 are partly fixed and 29 are open.
 A bug counts as partly fixed if its page admits that any of it is left, other than a limit that the manual states. The list is not complete: each area that was read closely gave more.
 
 A test class in the last column has a case that is marked `@ExpectedToFail` with the bug's id. `./tern bugs ID` runs [a script](../../tests/bugs/README.md) on real processes.
@@ -822,6 +822,7 @@ These are suspicions from reading, or places where nobody has looked.
 | [S3110](S3110-a-shard-that-only-read-missed-an-old-database.md) | A shard that only read never found out that its database had gone back. | fixed |
 | [T9001](T9001-verdicts-stop-while-standby-and-spare-lack-disk.md) | Verdicts abroad stop while a region's standby and spare both lack disk. | **open** |
 | [B9101](B9101-a-restored-region-never-served-some-shards.md) | A restored region never served a third of its shards. | **open** |
+| [R9102](R9102-a-second-letter-waits-when-a-standby-goes-early.md) | A second letter waits a second if a standby goes soon after the start. | **open** |
 
 ## Other names of the same bugs
 

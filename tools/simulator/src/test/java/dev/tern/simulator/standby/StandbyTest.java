@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a standby costs a region, and what becomes of it when either goes away. */
 class StandbyTest {
@@ -49,6 +50,17 @@ class StandbyTest {
   void aStandbyThatIsAwayStopsNoCallAndSoonNoLetter(String fault) {
     found(3);
     world.runForMs(6000); // Until then it may still be feeding its spare, and need not turn to it.
+    assertServedWithStandby(fault);
+  }
+
+  @Test
+  @ExpectedToFail("R9102")
+  void norDoesOneThatGoesJustAfterTheStart() {
+    found(3);
+    assertServedWithStandby("lost");
+  }
+
+  private void assertServedWithStandby(String fault) {
     SimRegion standby = standby();
     switch (fault) {
       case "lost" -> standby.destroy();
