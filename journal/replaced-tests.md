@@ -61,11 +61,11 @@ The backup of a million actors is from [before these changes](consistent-cut.md#
 | R9101 | **no** | A promotion can still tear a letter or a trade if only one group has gone back. Its page has the fix: a vector bears each group's last cold start. |
 | E8003 | **no** | Handlers of a plain future are not seen. Weave them, or give the context a join of its own and have the compiler refuse `allOf` in a task. |
 | E8004 | **no** | The compiler knows the type of each call of `blocking`. It could record that, or refuse a collection that is in no record. |
-| KN5, for one region | **no** | The loss cannot be avoided, but its silence can. Its page says what each call would have to bear. |
+| KN5, for one region | yes | The loss cannot be avoided. The restore now names an actor of each task that it may tear. |
 | D113 | **no**, in part | A value that is large or shared could be recorded by its digest, and a build that changes it refused. What a release of format 6 or 7 took over was never stored. |
 | G60, G61, G110 | **no** | A region that rejoins at addresses that were never taken off the list has no guard. A design with no gap was built, and given up so that such a region may rejoin. Refusing the join until the list has been tidied is untried. |
 | G161 | **no** | A region that ran a second directory can answer a check before it stops, as above. |
-| A9005 | **no** | By reading, a tentative view can take an actor for absent in one second. `hasAllClaimsThrough` needs the condition that claims got. |
+| A9005 | yes | A replica now judges an absence by its own check and topology, and a region that was lost since is awaited. |
 | C9001 | **no** | Its page has two fixes. `c06151e8` did not have it. |
 | A stored result whose type has changed | **no** | It is [misread](counting-drops.md#results-that-old-clients-read) if its bytes happen to be a whole value of the new type. Refuse every change of an update's bare result, or store the mark with it. |
 | G162 | **no** | Old disks of the directory that lack only the names of actors which died with a region give no sign, so a task can run twice. Treat every cold start after a restore as forgetful. |

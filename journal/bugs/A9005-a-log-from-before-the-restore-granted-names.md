@@ -1,6 +1,6 @@
 # A9005. A directory's log from before the restore granted names, and one got two owners
 
-**Partly fixed.** No release had it.
+**Fixed.** No release had it.
 
 **Showed** A cluster had been restored from a whole backup. Its directory then went on from a log in which it still awaited that backup, as old disks or [a rebuild](../directory-members.md) can make it.
 A call in the next second, from a region that did not hold the actor, created it again and was confirmed.
@@ -15,5 +15,9 @@ A call in the next second, from a region that did not hold the actor, created it
 
 **Cost** Each entry of claims reads the topology's regions, where it only counted them. That was not measured.
 
-**Left** By reading, `hasAllClaimsThrough` also holds in that second. So a host whose store is away just then might take an actor for absent, in a tentative view.
-Also by reading: when the topology is given back to such a log, a region that was lost since and is not yet restored is not awaited, as it would be [otherwise](G220-a-lost-regions-names-were-granted-before-its-restore.md).
+**The same log showed an actor as absent.** A copy that could not reach its sequencer's store took the directory's word that the name had never been claimed.
+It judged that word by a check which its host had polled up to a second before, so any log that had just gone back would do, and not only this one.
+Now one replica looks at its check, its topology and the name together (`DirectoryCheck.provesAbsent`). The test is `#norDoesItShowThatAnActorIsAbsent`.
+
+**And it did not await a region that was lost since.** When the topology was given back, that region's names were granted again before its restore, as in [G220](G220-a-lost-regions-names-were-granted-before-its-restore.md).
+It is now awaited. The test is `#andItAwaitsARegionThatHasBeenLostSince`.

@@ -1,6 +1,6 @@
 # KN5. A restore finishes no task that had begun
 
-**Fixed** for a whole cluster, whose backup is [one cut](../consistent-cut.md) and whose restore finishes every task. For one region that comes back from a backup, what is left is a limit.
+**Fixed** for a whole cluster, whose backup is [one cut](../consistent-cut.md) and whose restore finishes every task. For one region that comes back from a backup, the loss is a limit, and the restore names where it may lie.
 
 **Found by** A reading of the project's own records.
 
@@ -24,13 +24,17 @@ The seeds of `--kind backups` show that, and `HalfRestoredTest#aTaskThatHadMadeI
 | has heard from another actor, even one that survived, or was called by a task | listed | Each answer would have to name its actor's era, in the log and on the wire. |
 | belongs to an actor that went back beside survivors | listed, if the backup has its mark | Its callees did not go back with it, so [finishing could make gold](../one-way-back.md#why-a-restore-finishes-no-task). |
 | ended between the backup and the loss | perhaps half undone, and named by its actors | Its updates are on no copy that is left. |
-| was answered just before the loss, updated only multi-instance actors of other regions, or whose actor moved in a way that no backup or survivor shows | **not named** | Each call would have to name its task's actor, and each actor keep where it has been. |
+| was answered just before the loss, updated only multi-instance actors of other regions, or whose actor moved in a way that no backup or survivor shows | perhaps half undone, and named by one of its actors | To name both, each call would have to bear its task's actor. |
 
 All come of updates that are on no copy that is left. A promotion avoids them.
 
 **Naming them** An ended task left nothing to find it by. Actors of one region go back together, so a torn task either crossed regions, or one of its actors has since.
 For the first, both regions keep the time at which the two actors last met, for a week (`TaskPartner`). The restore names each such pair of which one goes back, and each actor that it knows to have crossed.
 It errs towards naming: a task of the 10 s before the backup is named too, and so is one whose only update is undone.
+
+A pair is noted only when the task releases its update's outcome, which a loss or a crash can prevent. So a region also keeps, for each actor and other region, when a task's update last passed between them, and when the actor last came from there (`RegionContact`).
+That row is written as the update or the actor passes. The restore names such an actor unless a pair has told more.
+It costs one more small row for an update across regions, and one for a move. A sequencer cannot tell a task's own key from a client's, so it names an actor that took either from the lost region.
 
 | what is kept | verdict, by reasoning |
 | --- | --- |
@@ -41,4 +45,4 @@ It errs towards naming: a task of the 10 s before the backup is named too, and s
 
 **Test** `SurvivingTaskTest`. Three cases fail without the fix, and two without its conditions. On three real regions, 40 payments to players of a dead region were all finished, once each, within 40 s of its restore.
 
-**Test of what is left** `SurvivingTaskTest#oneThatHadEndedKeepsItsUpdateOfASurvivorAndLosesThatOfAnActorThatWentBack`, and `#theRestoreNamesATaskOfALostActor…`.
+**Test of what is left** `SurvivingTaskTest#oneThatHadEndedKeepsItsUpdateOfASurvivorAndLosesThatOfAnActorThatWentBack`, `#theRestoreNamesATaskOfALostActor…`, and the four cases after it. Without the contacts, those four name nobody.

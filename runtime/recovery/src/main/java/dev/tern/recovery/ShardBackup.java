@@ -25,7 +25,6 @@ import dev.tern.core.shard.ExpiryTerms;
 import dev.tern.core.shard.ShardMeta;
 import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.shard.StoredOutcome;
-import dev.tern.core.shard.TaskPartner;
 import dev.tern.core.state.LiveState;
 import dev.tern.core.state.StoredState;
 import dev.tern.core.store.Store;
@@ -293,10 +292,8 @@ final class ShardBackup {
     return under(StoreKeys.trades(actor));
   }
 
-  Stream<TaskPartner> taskPartners() {
-    return under(StoreKeys.trades())
-        .filter(it -> StoreKeys.isTaskPartner(it.key()))
-        .map(TaskPartner::read);
+  Stream<Store.Entry> taskPartners() {
+    return under(StoreKeys.trades()).filter(it -> StoreKeys.isTaskPartner(it.key()));
   }
 
   StoredTrades trades(ActorId held) {

@@ -13,7 +13,6 @@ import dev.tern.core.ownership.OwnershipHeader;
 import dev.tern.core.recovery.LocationReport;
 import dev.tern.core.recovery.RecoveryRequest;
 import dev.tern.core.recovery.RecoveryResponse;
-import dev.tern.core.shard.TaskPartner;
 import dev.tern.core.state.LiveState;
 import dev.tern.core.store.Store;
 import dev.tern.core.trade.StoredTrades;
@@ -202,37 +201,12 @@ final class ShardRestore {
   CompletableFuture<Restore.Tally> carryOut(TradeLedger trades, Erasures erasures) {
     return plan(trades, erasures)
         .thenRun(() -> trades.reportDoubts(shard, missedTrades, progress))
-        .thenRun(() -> report(trades.tasks()))
+        .thenRun(() -> trades.tasks().linesFor(shard, topology, dossiers).forEach(progress))
         .thenCompose(_ -> ShardSweep.together(survivors, this::installActors))
         .thenCompose(_ -> ShardSweep.together(survivors, this::installTraders))
         .thenCompose(_ -> ShardSweep.together(survivors, this::settleCopies))
         .thenCompose(_ -> ShardSweep.together(survivors, this::installPointers))
         .thenApply(_ -> tally);
-  }
-
-  private void report(TornTasks tasks) {
-    tasks.of(shard).stream()
-        .filter(this::goesBack)
-        .map(TornTasks::lineFor)
-        .distinct()
-        .forEach(progress);
-    if (!topology.awaitsDirectory()) {
-      dossiers.forEach(
-          (actor, dossier) -> {
-            if (dossier.hasCrossed(topology)) {
-              progress.accept(TornTasks.lineForMoved(actor));
-            }
-          });
-    }
-  }
-
-  /**
-   * A survivor's first generations go unreported, as does an actor that only a lost region knew.
-   */
-  private boolean goesBack(TaskPartner pair) {
-    return dossiers.get(pair.remote()) instanceof Dossier known
-        ? known.decision(topology) instanceof RestoreDecision.Stranded
-        : topology.lost(topology.successor(pair.region()));
   }
 
   /** In place of {@link #carryOut}: names the actors that it would leave without some parts. */

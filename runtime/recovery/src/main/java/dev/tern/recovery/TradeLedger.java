@@ -9,7 +9,6 @@ import dev.tern.core.recovery.RecoveryRequest;
 import dev.tern.core.recovery.RecoveryResponse;
 import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.shard.StoredOutcome;
-import dev.tern.core.shard.TaskPartner;
 import dev.tern.core.store.Store;
 import dev.tern.core.trade.TradeRecord;
 import java.util.ArrayList;
@@ -100,7 +99,7 @@ final class TradeLedger {
     if (StoreKeys.isErasure(row.key())) {
       erasures.addFromSurvivor(Erasure.read(row.value()));
     } else if (StoreKeys.isTaskPartner(row.key())) {
-      tasks.add(TaskPartner.read(row));
+      tasks.add(row);
     } else {
       add(row);
     }

@@ -5,9 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.directory.Topology;
+import dev.tern.testkit.cluster.SimNode;
+import dev.tern.testkit.probe.MultiProbeRef;
 import dev.tern.testkit.probe.SingleProbeRef;
+import dev.tern.testkit.world.SimProcess;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -119,6 +125,51 @@ final class RebuiltDirectoryTest {
     next.cluster.directory().goBackTo(waitingNanos);
     next.call("south", SingleProbeRef.Requests.look("ana").withMoveHere());
 
+    requireNames(next);
+  }
+
+  @Test
+  void norDoesItShowThatAnActorIsAbsent() {
+    List<String> keys = IntStream.range(0, 40).mapToObj(it -> "m" + it).toList();
+    keys.forEach(it -> drill.confirm("west", MultiProbeRef.Requests.append(it, 1, 0)));
+    Drill next = new Drill(2, "tern-2", 3, "east", "west", "south");
+    long waitingNanos = next.world.nanos();
+    next.restore("east", drill.backUp(folder));
+    next.region("west").nodes().forEach(SimNode::crash);
+    next.region("west").nodes().forEach(SimNode::start);
+    next.world.runForMs(10_000);
+    SimProcess store = next.region("west").store().process();
+    next.cluster.links().add((from, to) -> from == store || to == store);
+
+    next.cluster.directory().goBackTo(waitingNanos);
+    List<Answer> answers = new ArrayList<>();
+    for (String key : keys) {
+      next.client("south").caller().callOnce(MultiProbeRef.Requests.look(key), false, answers::add);
+      next.world.runForMs(40);
+    }
+    next.world.runForMs(2000);
+
+    assertThat(answers)
+        .hasSameSizeAs(keys)
+        .noneMatch(it -> it instanceof Answer.Confirmed seen && seen.version() == 0);
+  }
+
+  @Test
+  void andItAwaitsARegionThatHasBeenLostSince() {
+    Drill next = new Drill(2, "tern-2", 3, "east", "west", "south");
+    long waitingNanos = next.world.nanos();
+    next.restore("east", drill.backUp(folder.resolve("whole")));
+    next.confirm("west", append("cy", 1));
+    BackupFolder backup = next.backUp(folder.resolve("later"));
+    next.region("west").destroy();
+    next.declareLost("west");
+
+    next.cluster.directory().goBackTo(waitingNanos);
+    next.world.runForMs(10_000);
+
+    assertThat(next.call("east", append("cy", 9)).getLast()).isInstanceOf(Answer.Refused.class);
+    next.restore("south", backup);
+    assertThat(next.confirm("east", append("cy", 2))).containsExactly(1L, 2L);
     requireNames(next);
   }
 

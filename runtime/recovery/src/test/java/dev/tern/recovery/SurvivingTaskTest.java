@@ -8,18 +8,23 @@ import dev.tern.api.spi.Request;
 import dev.tern.core.CallId;
 import dev.tern.core.shard.HostStats;
 import dev.tern.core.shard.TaskKeyStamp;
+import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.economy.CoinJarRef;
 import dev.tern.testkit.economy.CoinJarType;
+import dev.tern.testkit.economy.NoticeBoardRef;
+import dev.tern.testkit.economy.NoticeBoardType;
 import dev.tern.testkit.trades.Merchant;
 import dev.tern.testkit.trades.Merchant.Leg;
 import dev.tern.testkit.trades.MerchantRef;
 import dev.tern.testkit.trades.MerchantType;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tasks of ana, in the east, when the south is restored with bo and cy. */
@@ -33,7 +38,7 @@ final class SurvivingTaskTest {
 
   @BeforeEach
   void placeJars() {
-    drill.deploy(CoinJarType.INSTANCE, MerchantType.INSTANCE);
+    drill.deploy(CoinJarType.INSTANCE, MerchantType.INSTANCE, NoticeBoardType.INSTANCE);
     drill.call("east", CoinJarRef.Requests.note("ana", 0).withMoveHere());
     drill.call("south", CoinJarRef.Requests.note("bo", 0).withMoveHere());
     drill.call("south", CoinJarRef.Requests.note("cy", 0).withMoveHere());
@@ -202,6 +207,77 @@ final class SurvivingTaskTest {
         .satisfiesExactlyInAnyOrder(
             it -> assertThat(it).contains("'ana' and 'dee'"),
             it -> assertThat(it).contains("'cy' moved"));
+  }
+
+  /** The south is lost before it can say whose task that was. */
+  @Test
+  void andASurvivorThatWasUpdatedJustBeforeTheLoss() {
+    BackupFolder backup = backUpLater();
+    var cut = drill.silence("east", "south");
+    drill.client("south").caller().call(CoinJarRef.Requests.pay("bo", 1, "bo", "ana"), _ -> {});
+    for (int i = 0; i < 1000 && tags("ana").isEmpty(); i++) {
+      drill.world.runForMs(1);
+    }
+    drill.region("south").destroy();
+    drill.cluster.links().remove(cut);
+
+    restore(backup);
+
+    assertThat(List.of(tags("ana"), tags("bo"))).containsExactly(List.of(1), List.of());
+    assertThat(halfUndone()).singleElement().asString().contains("'ana' keeps");
+  }
+
+  @Test
+  void andAnActorThatGoesBackThoughACrashTookTheWordOfWhoPaidIt() {
+    BackupFolder backup = backUpLater();
+    List<Answer> answers = new ArrayList<>();
+    drill.client("east").caller().call(PAY_BO, answers::add);
+    assertThat(drill.world.runUntil(() -> !answers.isEmpty(), 3000)).isTrue();
+    drill.region("east").nodes().forEach(SimNode::crash);
+    drill.region("south").destroy();
+    drill.region("east").nodes().forEach(SimNode::start);
+
+    restore(backup);
+
+    assertThat(List.of(tags("ana"), tags("bo"))).containsExactly(List.of(-1), List.of());
+    assertThat(halfUndone()).singleElement().asString().contains("'bo' goes back");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"east, south, bo, keeps", "south, east, ana, goes back"})
+  void andAMultiInstanceActorThatATaskUpdatedFromAbroad(
+      String sequencer, String region, String donor, String fate) {
+    drill.call(sequencer, NoticeBoardRef.Requests.note("board", 0));
+    drill.call(sequencer, NoticeBoardRef.Requests.note("quiet", 0));
+    BackupFolder backup = backUpLater();
+    drill.call(region, CoinJarRef.Requests.donate(donor, 1, "board"));
+    drill.call(region, NoticeBoardRef.Requests.note("quiet", 1));
+    drill.world.runForMs(3000);
+    drill.region("south").destroy();
+
+    restore(backup);
+
+    assertThat(halfUndone()).singleElement().asString().contains("'board' " + fate);
+  }
+
+  @Test
+  void andAnActorThatWasBothCreatedAndMovedOutAfterTheBackup() {
+    BackupFolder backup = backUpLater();
+    drill.call("south", CoinJarRef.Requests.pay("bo", 1, "bo", "dee"));
+    drill.call("west", CoinJarRef.Requests.note("dee", 0).withMoveHere());
+    drill.world.runForMs(2000);
+    drill.region("south").destroy();
+
+    restore(backup);
+
+    assertThat(List.of(tags("dee"), tags("bo"))).containsExactly(List.of(1), List.of());
+    assertThat(halfUndone()).singleElement().asString().contains("'dee' moved");
+  }
+
+  /** What came just before a backup is named too. */
+  private BackupFolder backUpLater() {
+    drill.world.runForMs(20_000);
+    return drill.backUp(folder);
   }
 
   private List<String> halfUndone() {

@@ -11,6 +11,7 @@ import dev.tern.core.call.VerdictRun;
 import dev.tern.core.shard.CallAttempt;
 import dev.tern.core.shard.HostStats;
 import dev.tern.core.shard.OutcomeStore;
+import dev.tern.core.shard.RegionContact;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.StoredOutcome;
 import dev.tern.core.shard.TaskKeyStamp;
@@ -46,6 +47,8 @@ record CopyCallHandler(
           "too many clients and sockets have sent this actor several updates at once lately; share clients, or await each verdict");
 
   void serve(CallAttempt attempt) {
+    RegionContact.noteIfOfTask(
+        shard, attempt, RegionContact.Kind.UPDATED_THERE, subscription.sequencer().region());
     if (TaskKeyStamp.isOn(attempt)) {
       TaskStorage records = TaskStorage.inRegion(shard, copy.id());
       TaskKeyStamp.check(shard, attempt, records, copy.pinned(() -> take(attempt)));

@@ -4,7 +4,6 @@ import dev.tern.api.spi.Answer;
 import dev.tern.core.ActorId;
 import dev.tern.core.cluster.Cluster;
 import dev.tern.core.directory.ClaimPosition;
-import dev.tern.core.directory.Location;
 import dev.tern.core.link.ShardMessage.Step;
 import dev.tern.core.port.Result;
 import dev.tern.core.shard.Shard;
@@ -66,20 +65,17 @@ final class EmptyViewGuard {
    * has all of that region's claims, and lacks the name. The directory needs no majority for that.
    */
   void askDirectory(int region, ClaimPosition lastClaim) {
-    Cluster cluster = shard.host().cluster();
-    if (cluster.directoryCheck().latest().hasAllClaimsThrough(lastClaim)
-        && !cluster.topology().awaitsDirectory()) {
-      shard
-          .host()
-          .directory()
-          .lookUp(
-              id,
-              result -> {
-                if (result instanceof Result.Ok<Location>(Location noted) && noted.region() == 0) {
-                  isUnusedIn(region);
-                }
-              });
-    }
+    shard
+        .host()
+        .directory()
+        .lacks(
+            id,
+            lastClaim,
+            result -> {
+              if (result instanceof Result.Ok<Boolean>(Boolean lacks) && lacks) {
+                isUnusedIn(region);
+              }
+            });
   }
 
   /**

@@ -24,6 +24,12 @@ public interface Directory {
   /** A hint from the nearest replica that answers; {@link Location#UNKNOWN} if it has none. */
   void lookUp(ActorId actor, Consumer<Result<Location>> done);
 
+  /**
+   * Whether the nearest replica that answers {@linkplain DirectoryCheck#provesAbsent proves} that
+   * no claim up to a position was for this name. It needs no majority.
+   */
+  void lacks(ActorId actor, ClaimPosition through, Consumer<Result<Boolean>> done);
+
   /** Notes a move, unless a later one is noted. Best effort: pointers cover for a lost note. */
   void follow(ActorId actor, Location location);
 

@@ -95,9 +95,18 @@ public record DirectoryCheck(
                 .anyMatch(end -> end.round() == claimed.round() && !end.precedes(claimed)));
   }
 
-  /** The same, of a replica that may lag. A finished check has the names of all earlier rounds. */
-  public boolean hasAllClaimsThrough(ClaimPosition claimed) {
-    return round() != 0
+  /**
+   * Whether a replica, which may lag, shows that no claim up to a position was for some name. A
+   * finished check has the names of all earlier rounds, but those of a backup come with no claim.
+   *
+   * @param noted that replica's entry for the name
+   * @param topology that replica's
+   */
+  public boolean provesAbsent(Location noted, ClaimPosition claimed, Topology topology) {
+    return noted.region() == 0
+        && !topology.regions().isEmpty()
+        && !topology.awaitsDirectory()
+        && round() != 0
         && awaited.isEmpty()
         && (claimed.equals(ClaimPosition.NONE) || (holds(claimed) && !position.precedes(claimed)));
   }
@@ -182,8 +191,9 @@ public record DirectoryCheck(
     // Every replica must derive the same id, and the last one was drawn at random.
     long id = (round() * 0x9E3779B97F4A7C15L + next.version()) | 1;
     if (before.awaitsBackup() && !next.awaitsBackup()) {
+      // A topology that is given back to an old log may have lost a region since.
       return new DirectoryCheck(
-          new ClaimPosition(id, 0), List.of(), everyone(next, _ -> false), false);
+          new ClaimPosition(id, 0), List.of(), everyone(next, _ -> !next.awaitsDirectory()), false);
     }
     if (awaited.stream()
         .map(Awaited::region)

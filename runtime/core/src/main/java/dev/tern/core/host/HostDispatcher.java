@@ -24,6 +24,7 @@ import dev.tern.core.shard.CallAttempt;
 import dev.tern.core.shard.HostContext;
 import dev.tern.core.shard.HostStats;
 import dev.tern.core.shard.OpenAttempts;
+import dev.tern.core.shard.RegionContact;
 import dev.tern.core.shard.RunReplies;
 import dev.tern.core.shard.ShardWitnesses;
 import dev.tern.core.sight.CallMeters;
@@ -195,6 +196,8 @@ final class HostDispatcher {
   private static void callFromAbroad(
       ShardEnvelope envelope, OpenShard openShard, CallAttempt attempt) {
     if (openShard.shard().witnesses().admits(envelope.from(), envelope.postmark())) {
+      RegionContact.noteIfOfTask(
+          openShard.shard(), attempt, RegionContact.Kind.UPDATED_HERE, envelope.from());
       openShard.call(attempt);
     } else {
       attempt.refuse(Answer.Cause.NOT_OWNER, "the actor's shard is changing hosts; try again");

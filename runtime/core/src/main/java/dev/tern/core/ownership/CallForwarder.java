@@ -7,6 +7,7 @@ import dev.tern.core.link.ShardMessage;
 import dev.tern.core.port.Peer;
 import dev.tern.core.shard.CallAttempt;
 import dev.tern.core.shard.HostStats;
+import dev.tern.core.shard.RegionContact;
 import dev.tern.core.shard.Shard;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import org.jspecify.annotations.Nullable;
@@ -128,6 +129,7 @@ final class CallForwarder {
             attempt.call().withTicket(ticket).withCaller(attempt.caller()), believed),
         !ofActor && !moving)) {
       shard.host().stats().add(HostStats.Event.CALL_FORWARDED);
+      RegionContact.noteIfOfTask(shard, attempt, RegionContact.Kind.UPDATED_THERE, region);
       attempt.expose();
       forwarded.put(ticket, new Forwarded(attempt, region, hostIn(region), believed));
     } else {

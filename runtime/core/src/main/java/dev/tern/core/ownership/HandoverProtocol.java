@@ -12,6 +12,7 @@ import dev.tern.core.ownership.OwnershipHeader.Standing;
 import dev.tern.core.sequencer.Sequencer;
 import dev.tern.core.sequencer.SequencerReadServer;
 import dev.tern.core.shard.HostStats;
+import dev.tern.core.shard.RegionContact;
 import dev.tern.core.shard.Shard;
 
 /** What one shard says to other regions, and answers them, about who holds an actor. */
@@ -80,6 +81,7 @@ final class HandoverProtocol {
       shard.host().stats().add(HostStats.Event.HANDOVER_REPEATED);
       tell(from, new Taken(home.id(), generation));
     } else if (welcome && !shard.batchFull()) {
+      RegionContact.note(shard, home.id(), RegionContact.Kind.ARRIVED, from);
       home.install(arrival);
       tell(from, new Taken(home.id(), generation));
     }

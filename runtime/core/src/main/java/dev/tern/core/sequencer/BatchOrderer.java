@@ -124,7 +124,8 @@ final class BatchOrderer {
     this.room = room;
     this.memory = memory;
     this.saver = saver;
-    this.sharedKeys = new KeyVerdicts(shard, seat, () -> activation.pinned(this::scheduleSlice));
+    this.sharedKeys =
+        new KeyVerdicts(shard, activation.id(), seat, () -> activation.pinned(this::scheduleSlice));
     this.suspects = new SuspectUpdates(shard, activation.id());
     this.condemned = new FatalMethods(shard, activation.id(), activation, this::scheduleSlice);
     this.roomWait = new LetterBudgetWait(shard, seat, this::pause);

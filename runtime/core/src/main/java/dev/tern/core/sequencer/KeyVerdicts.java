@@ -1,6 +1,7 @@
 package dev.tern.core.sequencer;
 
 import dev.tern.api.spi.Answer;
+import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
 import dev.tern.core.call.AnswerCodec;
 import dev.tern.core.call.CallDates;
@@ -8,6 +9,7 @@ import dev.tern.core.call.VerdictRun;
 import dev.tern.core.link.ConfirmedKey;
 import dev.tern.core.shard.HostStats;
 import dev.tern.core.shard.OutcomeStore;
+import dev.tern.core.shard.RegionContact;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.StoredOutcome;
 import dev.tern.core.state.RecordedUpdate;
@@ -91,6 +93,7 @@ final class KeyVerdicts {
   }
 
   private final Shard shard;
+  private final ActorId actor;
   private final Sequencer.Seat seat;
   private final Supplier<Runnable> whenRead;
   private final IdentityHashMap<UpdateBatch, Reading> readings = new IdentityHashMap<>(2);
@@ -106,7 +109,8 @@ final class KeyVerdicts {
   private final List<RecentKeys.Key> savingChosen = new ArrayList<>(0);
 
   /** {@code whenRead} supplies what to run after a key has been read from the store. */
-  KeyVerdicts(Shard shard, Sequencer.Seat seat, Supplier<Runnable> whenRead) {
+  KeyVerdicts(Shard shard, ActorId actor, Sequencer.Seat seat, Supplier<Runnable> whenRead) {
+    this.actor = actor;
     this.shard = shard;
     this.seat = seat;
     this.whenRead = whenRead;
@@ -146,6 +150,10 @@ final class KeyVerdicts {
   /** Takes up the verdicts of a batch that has been run. */
   void adopt(Judge judge, int region) {
     unsaved.putAll(judge.decided);
+    // A key that a task has chosen looks like any other here.
+    if (judge.decided.keySet().stream().anyMatch(it -> !it.drawn())) {
+      RegionContact.note(shard, actor, RegionContact.Kind.UPDATED_HERE, region);
+    }
     judge.decided.forEach(
         (id, outcome) -> {
           unsavedBytes += AnswerCodec.payloadBytes(outcome.answer());

@@ -227,6 +227,18 @@ public final class StoreKeys {
     return key.toBytes();
   }
 
+  /**
+   * The key of a {@link RegionContact}. It passes for that of an actor's partnership with itself.
+   */
+  static byte[] regionContact(ActorId actor, int what) {
+    return new Output().writeRaw(taskPartner(actor, actor)).writeVarLong(what).toBytes();
+  }
+
+  /** Given a key that {@link #isTaskPartner}. */
+  public static boolean isRegionContact(byte[] key) {
+    return partnerOf(key).equals(actorOf(key));
+  }
+
   public static boolean isTaskPartner(byte[] key) {
     return isTrade(key) && afterActor(key).remaining() > 1 + Integer.BYTES;
   }

@@ -18,14 +18,9 @@ public record TaskPartner(ActorId local, ActorId remote, int region, long wallMs
       return;
     }
     boolean isLocal = updated.equals(local);
-    // An outcome's form has room for two numbers, and an erasure waits for none without a result.
     int side = region << 1 | (isLocal ? 1 : 0);
-    Answer time = new Answer.Confirmed(wallMs, new byte[0]);
-    shard
-        .outcomes()
-        .keep(
-            StoreKeys.taskPartner(updated, isLocal ? remote : local),
-            new StoredOutcome(shard.clockS(), side, time, 0, StoredOutcome.Term.LASTING));
+    TradeRows.keepTime(
+        shard, StoreKeys.taskPartner(updated, isLocal ? remote : local), side, wallMs);
   }
 
   public static TaskPartner read(Store.Entry row) {

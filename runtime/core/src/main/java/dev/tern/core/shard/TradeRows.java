@@ -1,14 +1,15 @@
 package dev.tern.core.shard;
 
+import dev.tern.api.spi.Answer;
 import dev.tern.core.store.Store;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.Set;
 
 /**
- * A shard's records of trades and of {@link TaskPartner}s. They have the form of outcomes, and move
- * as those do. But no call reads them and they last a week, so they are in no filter, and are swept
- * far less often.
+ * A shard's records of trades, {@link TaskPartner}s and {@link RegionContact}s. They have the form
+ * of outcomes, and move as those do. But no call reads them and they last a week, so they are in no
+ * filter, and are swept far less often.
  */
 public final class TradeRows {
   /** An actor's next record takes the place of its oldest, which bounds its move and its backup. */
@@ -32,6 +33,14 @@ public final class TradeRows {
 
   TradeRows(Shard shard) {
     this.shard = shard;
+  }
+
+  /** An outcome's form has room for two numbers, and an erasure waits for none without a result. */
+  static void keepTime(Shard shard, byte[] key, int what, long wallMs) {
+    Answer time = new Answer.Confirmed(wallMs, new byte[0]);
+    shard
+        .outcomes()
+        .keep(key, new StoredOutcome(shard.clockS(), what, time, 0, StoredOutcome.Term.LASTING));
   }
 
   void keep(byte[] key, StoredOutcome row) {

@@ -41,6 +41,11 @@ public record GatedDirectory(Loop loop, Directory directory, StandbyGate gate)
   }
 
   @Override
+  public void lacks(ActorId actor, ClaimPosition through, Consumer<Result<Boolean>> done) {
+    directory.lacks(actor, through, done);
+  }
+
+  @Override
   public void lookUp(ActorId actor, Consumer<Result<Location>> done) {
     directory.lookUp(actor, done);
   }

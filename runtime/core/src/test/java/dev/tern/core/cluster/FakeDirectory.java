@@ -67,6 +67,11 @@ final class FakeDirectory {
       }
 
       @Override
+      public void lacks(ActorId actor, ClaimPosition through, Consumer<Result<Boolean>> done) {
+        throw new AssertionError("membership knows no actors");
+      }
+
+      @Override
       public void lookUp(ActorId actor, Consumer<Result<Location>> done) {
         throw new AssertionError("membership knows no actors");
       }

@@ -80,6 +80,11 @@ final class ForgetfulStore implements Store, Directory {
   }
 
   @Override
+  public void lacks(ActorId actor, ClaimPosition through, Consumer<Result<Boolean>> done) {
+    tell(done, false);
+  }
+
+  @Override
   public void lookUp(ActorId actor, Consumer<Result<Location>> done) {
     tell(done, Location.UNKNOWN);
   }

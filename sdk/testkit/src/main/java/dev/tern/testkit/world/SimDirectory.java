@@ -220,6 +220,21 @@ public final class SimDirectory {
     }
 
     @Override
+    public void lacks(ActorId actor, ClaimPosition through, Consumer<Result<Boolean>> done) {
+      hints.run(
+          () -> "lacks " + actor,
+          0,
+          () -> {
+            long nanos = sync(replica);
+            return new Result.Ok<>(
+                asOf(checks, nanos, DirectoryCheck.NONE)
+                    .provesAbsent(
+                        location(actor, nanos), through, asOf(topologies, nanos, Topology.EMPTY)));
+          },
+          done);
+    }
+
+    @Override
     public void lookUp(ActorId actor, Consumer<Result<Location>> done) {
       hints.run(
           () -> "look up " + actor, 0, () -> new Result.Ok<>(location(actor, sync(replica))), done);

@@ -30,6 +30,11 @@ class ForwardingDirectory implements Directory {
   }
 
   @Override
+  public void lacks(ActorId actor, ClaimPosition through, Consumer<Result<Boolean>> done) {
+    directory.lacks(actor, through, done);
+  }
+
+  @Override
   public void lookUp(ActorId actor, Consumer<Result<Location>> done) {
     directory.lookUp(actor, done);
   }

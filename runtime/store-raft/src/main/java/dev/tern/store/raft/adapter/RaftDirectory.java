@@ -1,5 +1,6 @@
 package dev.tern.store.raft.adapter;
 
+import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
 import dev.tern.core.directory.CheckAnswer;
@@ -85,6 +86,16 @@ public final class RaftDirectory implements Directory {
         claims,
         _ -> group.spansRegions(),
         result -> taken.accept(result instanceof Result.Ok<Boolean> it && it.value()));
+  }
+
+  @Override
+  public void lacks(ActorId actor, ClaimPosition through, Consumer<Result<Boolean>> done) {
+    group.ask(
+        DirectoryRequests.lacks(actor, through),
+        ReplicaReads.READ_WEIGHT,
+        false,
+        Input::readBoolean,
+        done);
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.tern.store.raft.machine;
 import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
 import dev.tern.core.directory.CheckAnswer;
+import dev.tern.core.directory.ClaimPosition;
 import dev.tern.core.directory.Location;
 import dev.tern.core.directory.Topology;
 
@@ -36,7 +37,8 @@ public final class DirectoryRequests {
     LOOK_UP,
     TOPOLOGY,
     SPREAD_AND_TOPOLOGY,
-    CHECK
+    CHECK,
+    LACKS
   }
 
   private DirectoryRequests() {}
@@ -81,6 +83,13 @@ public final class DirectoryRequests {
   public static byte[] lookUp(ActorId actor) {
     Output question = new Output().writeByte(Question.LOOK_UP.ordinal());
     actor.write(question);
+    return question.toBytes();
+  }
+
+  public static byte[] lacks(ActorId actor, ClaimPosition through) {
+    Output question = new Output().writeByte(Question.LACKS.ordinal());
+    actor.write(question);
+    through.write(question);
     return question.toBytes();
   }
 

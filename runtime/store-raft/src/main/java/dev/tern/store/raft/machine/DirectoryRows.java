@@ -3,6 +3,7 @@ package dev.tern.store.raft.machine;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
+import dev.tern.core.directory.ClaimPosition;
 import dev.tern.core.directory.DirectoryCheck;
 import dev.tern.core.directory.DirectoryState;
 import dev.tern.core.directory.Location;
@@ -67,6 +68,13 @@ final class DirectoryRows implements DirectoryState.Rows {
 
   static DirectoryCheck checkIn(Tables tables) throws IOException {
     return systemRow(tables, CHECK_KEY, DirectoryCheck::read, DirectoryCheck.NONE);
+  }
+
+  static boolean lacks(Tables tables, ActorId actor, ClaimPosition through) throws IOException {
+    // Tables may change between reads. A name is never taken out of one log, so it is read last.
+    Topology topology = systemRow(tables, TOPOLOGY_KEY, Topology::readRegions, Topology.EMPTY);
+    DirectoryCheck check = checkIn(tables);
+    return check.provesAbsent(locationIn(tables, actor), through, topology);
   }
 
   static long spreadIndexIn(Tables tables) throws IOException {

@@ -6,6 +6,7 @@ import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
 import dev.tern.core.Limits;
 import dev.tern.core.directory.CheckAnswer;
+import dev.tern.core.directory.ClaimPosition;
 import dev.tern.core.directory.DirectoryState;
 import dev.tern.core.directory.Location;
 import dev.tern.core.directory.Topology;
@@ -147,6 +148,9 @@ public record DirectoryRules() implements GroupRules {
         DirectoryRows.topologyIn(tables).write(answer);
       }
       case CHECK -> DirectoryRows.checkIn(tables).write(answer);
+      case LACKS ->
+          answer.writeBoolean(
+              DirectoryRows.lacks(tables, ActorId.read(question), ClaimPosition.read(question)));
     }
     return Standing.ANSWERED;
   }
