@@ -55,8 +55,9 @@ A result that is no record bears no type, so a `long` that became a `double` was
 | Refuse every build that changes a result's type | Most such changes harm nobody, and a query's is an everyday edit. |
 | **The caller says what it expects** | Chosen. A call or a watch bears the mark of its result's type: a byte for a number, and nothing for `void` or for a call that follows one of the same method in a run. A host whose build differs refuses it unrun. A task's log holds the mark too. |
 
-That does not cover an update's result that one build stored and another repeats, or a verdict of another build's sequencer. So the schema has the bare numbers of updates' and tasks' results, and a change to another of the same width is refused.
-Any other change fails when it is read, unless the old bytes happen to be a whole value of the new type, as a string of seven bytes is a `long`.
+That does not cover an update's result that one build stored and another repeats, or a verdict of another build's sequencer. At first only a change to another number of the same width was refused, but a string of seven bytes is a `long` too.
+So the schema has the mark of each update's and task's result, and keeps that of a removed task. A build that changes one is refused (`StoredResults`), unless the old bytes are sure to be too few: `void` may become anything, and a primitive a wider one.
+A narrowing would fail to be read too, but two builds could then lead from `long` to `double`. `c06151e8` recorded no result, so the first build after it is not checked.
 
 `tern check` compares the methods of the running build, which each node shows in its status, with those of the new one (`ClientContract`). The schema lacks them,
 since no stored byte depends on them. A node does not refuse such a build: only the studio knows whether those clients still exist.

@@ -13,7 +13,7 @@ Up to format 6, a task's log has only a hash of its calls' bytes. Only a note wa
 | Read only one release back | What was stored must open. |
 | Refuse every first build whose schema differs | It sees none of the harmful changes, which leave the old form of the schema as it was. And it refuses harmless ones. |
 | Demand the operator's word for every old disk | A cluster whose schema never changed has no state that lacks a field, and so nothing to fear. |
-| Record the initial value of every field at the upgrade | Large or shared values cannot be recorded, and would keep the data from opening. So it is done for those that can be. |
+| Record the initial value of every field at the upgrade | Large values cannot be recorded, and would keep the data from opening. So those get a digest. |
 | Refuse, as it loads, a sorted collection whose bytes are out of order | It needs no word from the operator. But constants may be reordered, so it would refuse sound actors. |
 | **Refuse only the step that could do harm** | Chosen. |
 
@@ -27,6 +27,6 @@ No record says which fields were added before format 5. So after more than one s
 
 ## What is left
 
-- A value is left out if it shares an object with another field, or if all together would pass 32 KiB. So are those of a cluster that a release of format 6 or 7 took over, whose records no longer show that it is so old.
-  A state that lacks such a field reads the initial value of the build that runs, as it always has. To refuse it would keep old data from opening.
+- Values are recorded up to 32 KiB in all. Of each further one only a digest is, and a build that changes it is refused. One that no two new objects have alike is left out, since every build would be.
+- A cluster that a release of format 6 or 7 took over has no record that it is so old. A state that lacks such a field reads the initial value of the build that runs, as it always has. To refuse it would keep old data from opening.
 - Nothing can check the operator's word.

@@ -62,12 +62,12 @@ The backup of a million actors is from [before these changes](consistent-cut.md#
 | E8003 | **no** | Handlers of a plain future are not seen. Weave them, or give the context a join of its own and have the compiler refuse `allOf` in a task. |
 | E8004 | **no** | The compiler knows the type of each call of `blocking`. It could record that, or refuse a collection that is in no record. |
 | KN5, for one region | **no** | The loss cannot be avoided, but its silence can. Its page says what each call would have to bear. |
-| D113 | **no**, in part | A value that is large or shared could be recorded by its digest, and a build that changes it refused. What a release of format 6 or 7 took over was never stored. |
+| D113 | yes | Shared values are now recorded, and large ones by their digests. What a release of format 6 or 7 took over was never stored. |
 | G60, G61, G110 | **no** | A region that rejoins at addresses that were never taken off the list has no guard. A design with no gap was built, and given up so that such a region may rejoin. Refusing the join until the list has been tidied is untried. |
 | G161 | **no** | A region that ran a second directory can answer a check before it stops, as above. |
 | A9005 | **no** | By reading, a tentative view can take an actor for absent in one second. `hasAllClaimsThrough` needs the condition that claims got. |
 | C9001 | **no** | Its page has two fixes. `c06151e8` did not have it. |
-| A stored result whose type has changed | **no** | It is [misread](counting-drops.md#results-that-old-clients-read) if its bytes happen to be a whole value of the new type. Refuse every change of an update's bare result, or store the mark with it. |
+| A stored result whose type has changed | yes | A build that could misread one [is refused](counting-drops.md#results-that-old-clients-read). `c06151e8` recorded no result, so the first build after it cannot be checked. |
 | G162 | **no** | Old disks of the directory that lack only the names of actors which died with a region give no sign, so a task can run twice. Treat every cold start after a restore as forgetful. |
 | KN10 | **no**, in part | Only the last 32 retired nodes are told, which is a chosen bound. Those that retired before disk format 8 were never recorded. |
 | U4, D204, WD10, E8006 | yes | No value is lost. An actor that raced the count refuses calls until the next deploy. |

@@ -33,3 +33,6 @@ Without such a history, going back was refused. In one more run, the rollout of 
 **Attacked again** On real processes two changes were admitted, and changed an actor at the same version: `new Cap(null)` became `new Cap(0)`, and an enum gained a constant under `List.of(Perk.values())`. `tern check` refused another unit of time and another value within an added object, and passed a new field or constructor of that object. It also refused two sound builds: one named `60 * 60` as a constant, and one added an overload of a factory that the initial value calls. A null is now told from a zero, and that case of `#theInitialValueOfAnAddedFieldStays` failed before.
 
 **Since then** [the first build after such a release may change no type](../first-build.md), and the initial values of all its fields are recorded. `UpgradeCheckTest#aFieldThatWasAddedUnrecordedKeepsTheInitialValueThatItHadAtTheUpgrade` failed before. That page says which values cannot be.
+
+**Last** A value that shares an object is now recorded too, and a large one by its digest. `#oneThatSharesAnObjectKeepsItsValueToo` and `#aBuildThatChangesOneThatIsTooLargeToRecordIsRefused` failed before.
+No fix is left to try: what a release of format 6 or 7 took over was never stored.

@@ -70,7 +70,9 @@ public final class AddedFields {
   /** An entry, and the field of one build that it leads to. */
   private record Found(Entry entry, Shape.Struct owner, Field field) {
     boolean awaitsValue() {
-      return !entry.value.isRecorded() && !entry.value.equals(FrozenValue.OPTIONAL);
+      return !entry.value.isRecorded()
+          && !entry.value.equals(FrozenValue.OPTIONAL)
+          && !entry.value.isDigest();
     }
   }
 
@@ -279,8 +281,14 @@ public final class AddedFields {
           next.remove(it.entry);
           if (made.computeIfAbsent(it.field, _ -> optionalValueOf(it, type, next))
                   instanceof FrozenValue value
-              && value.isRecorded()) {
+              && (value.isRecorded() || value.isDigest())) {
             next.add(new Entry(it.entry.path, value));
+          }
+        } else if (it.entry.value.isDigest() && !it.field.isMigrated()) {
+          try {
+            requireUnchanged(it, type);
+          } catch (IllegalArgumentException e) {
+            failures.accept(e);
           }
         }
       }
@@ -295,10 +303,22 @@ public final class AddedFields {
       return null;
     }
     try {
-      FrozenValue value = FrozenValue.make(type, it.owner, List.of(it.field)).get(it.field);
-      return bytesOf(others) + value.sizeBytes() <= MOST_OPTIONAL_BYTES ? value : null;
+      FrozenValue value = FrozenValue.makeOne(type, it.owner, it.field);
+      if (bytesOf(others) + value.sizeBytes() <= MOST_OPTIONAL_BYTES) {
+        return value;
+      }
+      // One that is drawn at random would have every later build refused.
+      return value.equals(FrozenValue.makeOne(type, it.owner, it.field)) ? value.digest() : null;
     } catch (IllegalArgumentException _) {
       return null;
+    }
+  }
+
+  private static void requireUnchanged(Found it, ActorType<?> type) {
+    if (!FrozenValue.makeOne(type, it.owner, it.field).digest().equals(it.entry.value)) {
+      throw new IllegalArgumentException(
+          "This build changes the initial value of %s.%s, which is too large to be recorded, and which states of an early release may lack. Keep it as it was, or migrate the field to one of another name."
+              .formatted(it.field.owner(), it.field.name()));
     }
   }
 
@@ -326,7 +346,7 @@ public final class AddedFields {
   /** Whether {@link #withValuesOf} may have to run the constructors of this type. */
   public boolean lackValuesOf(ActorType<?> type) {
     return find(type.storedName(), type.state()).stream()
-        .anyMatch(it -> it.awaitsValue() && !it.field.isMigrated());
+        .anyMatch(it -> (it.awaitsValue() || it.entry.value.isDigest()) && !it.field.isMigrated());
   }
 
   private boolean hasAllValues() {

@@ -18,6 +18,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.zip.CRC32C;
 import java.util.zip.DeflaterInputStream;
 import java.util.zip.InflaterInputStream;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,9 @@ final class FrozenValue {
 
   /** As {@link #UNMADE}, for a field that no state need lack. It is given up if it is not made. */
   static final FrozenValue OPTIONAL = new FrozenValue(new byte[] {2});
+
+  /** Begins one that is a {@link #digest}, and no compressed one. */
+  private static final byte DIGEST = 3;
 
   /** A struct that has no field. */
   private static final byte[] NO_FIELDS = {1};
@@ -66,6 +70,28 @@ final class FrozenValue {
     requireApartFromStored(owner, added, all);
     added.forEach(it -> made.put(it, of(all.get(it.tag()).toBytes())));
     return made;
+  }
+
+  /** The value of one field of a class, with the links to whatever objects it shares. */
+  static FrozenValue makeOne(ActorType<?> type, Shape.Struct owner, Field field) {
+    return of(AddedField.allIn(newObject(type, owner, field)).get(field.tag()).toBytes());
+  }
+
+  /** Stands for a value that is too large to record. The initial value in the code is then read. */
+  FrozenValue digest() {
+    CRC32C sum = new CRC32C();
+    byte[] value = field().valueBytes();
+    sum.update(value);
+    return new FrozenValue(
+        new Output()
+            .writeByte(DIGEST)
+            .writeInt(value.length)
+            .writeInt((int) sum.getValue())
+            .toBytes());
+  }
+
+  boolean isDigest() {
+    return deflated.length > 0 && deflated[0] == DIGEST;
   }
 
   private static FrozenValue of(byte[] field) {
@@ -141,7 +167,7 @@ final class FrozenValue {
   }
 
   boolean isMade() {
-    return deflated.length > 1 && !isHidden();
+    return deflated.length > 1 && !isHidden() && !isDigest();
   }
 
   /** What a client or an observer is shown of one that has been made: only its size. */

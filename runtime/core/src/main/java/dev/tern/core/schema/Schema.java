@@ -45,9 +45,11 @@ public final class Schema {
       List<StoredMethod> updates,
       List<StoredMethod> tasks) {}
 
-  /** {@code numbers} are the primitives in its result that no struct holds, and so bear no type. */
-  record StoredMethod(
-      String name, List<ActorMethod.Parameter> parameters, List<Shape.Primitive> numbers) {}
+  /** The mark is that of {@link ActorMethod#resultMark}, or {@link StoredResults#UNRECORDED}. */
+  record StoredMethod(String name, List<ActorMethod.Parameter> parameters, int resultMark) {}
+
+  /** {@code path} is {@code Type.method}, by stored names. */
+  public record KnownMethod(String path, int resultMark) {}
 
   /** Most who hold a schema only pass it on, so it is parsed when it is compared. */
   private final byte[] bytes;
@@ -105,18 +107,20 @@ public final class Schema {
     return SchemaComparison.between(this, build).removedTasks();
   }
 
-  /** Each as {@code Type.method}, by stored names. */
-  Stream<String> taskNames() {
-    return names(StoredType::tasks);
+  Stream<KnownMethod> tasks() {
+    return methods(StoredType::tasks);
   }
 
-  Stream<String> updateNames() {
-    return names(StoredType::updates);
+  Stream<KnownMethod> updates() {
+    return methods(StoredType::updates);
   }
 
-  private Stream<String> names(Function<StoredType, List<StoredMethod>> methods) {
+  private Stream<KnownMethod> methods(Function<StoredType, List<StoredMethod>> methods) {
     return types().stream()
-        .flatMap(type -> methods.apply(type).stream().map(it -> type.name + "." + it.name));
+        .flatMap(
+            type ->
+                methods.apply(type).stream()
+                    .map(it -> new KnownMethod(type.name + "." + it.name, it.resultMark)));
   }
 
   private static StoredType stored(ActorType<?> type) {
@@ -131,17 +135,9 @@ public final class Schema {
   private static List<StoredMethod> stored(ActorType<?> type, ActorMethod.Kind kind) {
     return type.methods().stream()
         .filter(it -> it.kind() == kind)
-        .map(
-            it ->
-                new StoredMethod(it.storedName(), it.parameters(), numbersIn(it.result()).toList()))
+        .map(it -> new StoredMethod(it.storedName(), it.parameters(), it.resultMark()))
         .sorted(Comparator.comparing(StoredMethod::name))
         .toList();
-  }
-
-  private static Stream<Shape.Primitive> numbersIn(Shape shape) {
-    return shape instanceof Shape.Primitive it
-        ? Stream.of(it)
-        : shape.arguments().stream().flatMap(Schema::numbersIn);
   }
 
   private static Schema of(boolean hasEffects, List<StoredType> types, TypeQualifiers marks) {
@@ -180,7 +176,7 @@ public final class Schema {
       StoredMethod method, TypeQualifiers marks, ShapeTable shapes, Output out) {
     shapes.writeParameters(method.parameters(), out.writeString(method.name()));
     if (marks == TypeQualifiers.ALL) {
-      out.writeList(method.numbers(), (it, _) -> out.writeByte(it.ordinal()));
+      out.writeInt(method.resultMark());
     }
   }
 
@@ -239,9 +235,7 @@ public final class Schema {
     return new StoredMethod(
         in.readString(),
         shapes.readParameters(in),
-        (bytes[0] & HAS_RESULTS) != 0
-            ? in.readList(_ -> in.readEnum(Shape.Primitive.values()))
-            : List.of());
+        (bytes[0] & HAS_RESULTS) != 0 ? in.readInt() : StoredResults.UNRECORDED);
   }
 
   public static Schema read(Input in) {

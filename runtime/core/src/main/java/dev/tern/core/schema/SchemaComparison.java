@@ -168,7 +168,8 @@ final class SchemaComparison {
       Optional<StoredMethod> same = named(now.updates(), StoredMethod::name, update.name());
       if (same.isPresent()) {
         compareParameters(path, "an update", update.parameters(), same.get().parameters());
-        compareResults(path, "an update", update.numbers(), same.get().numbers());
+        StoredResults.conflictOf(path, update.resultMark(), same.get().resultMark())
+            .ifPresent(conflicts::add);
       } else if (drops(now.state().dropped(), update.name() + "()")) {
         givenUp.add(
             "the update %s. A letter, reminder or journaled update that still names it is rejected"
@@ -186,7 +187,8 @@ final class SchemaComparison {
       Optional<StoredMethod> same = named(now.tasks(), StoredMethod::name, task.name());
       if (same.isPresent()) {
         compareParameters(path, "a task", task.parameters(), same.get().parameters());
-        compareResults(path, "a task", task.numbers(), same.get().numbers());
+        StoredResults.conflictOf(path, task.resultMark(), same.get().resultMark())
+            .ifPresent(conflicts::add);
       } else if (named(now.updates(), StoredMethod::name, task.name()).isPresent()) {
         conflicts.add(taskMadeUpdate(path));
       } else {
@@ -202,21 +204,6 @@ final class SchemaComparison {
         "Give the update another name",
         false,
         false);
-  }
-
-  /** A result is kept for repeats. One of another width fails to be read, and this would not. */
-  private void compareResults(
-      String path, String kind, List<Shape.Primitive> old, List<Shape.Primitive> now) {
-    if (!old.equals(now) && widthsOf(old).equals(widthsOf(now))) {
-      stranded(
-          "The stored results of %s would be read as other numbers, since this build has another type of the same width there"
-              .formatted(path),
-          "Keep its result as it was, and add %s of another name".formatted(kind));
-    }
-  }
-
-  private static List<Integer> widthsOf(List<Shape.Primitive> numbers) {
-    return numbers.stream().map(Shape.Primitive::widthBytes).toList();
   }
 
   /** Arguments are bare values in a row, so not even a number among them can be widened. */

@@ -4,6 +4,7 @@ import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.Check;
+import dev.tern.core.schema.Schema.KnownMethod;
 import dev.tern.core.schema.SchemaComparison.Conflict;
 import java.util.Collection;
 import java.util.List;
@@ -37,7 +38,7 @@ public record SchemaHistory(
     long secret,
     List<Integer> upToDate,
     AddedFields addedFields,
-    List<String> removedTasks,
+    List<KnownMethod> removedTasks,
     UncountedDrops uncountedDrops) {
   public static final SchemaHistory NONE =
       new SchemaHistory(
@@ -71,7 +72,9 @@ public record SchemaHistory(
   /** Disks of format 6 and backups of format 5 name no task that was removed. */
   private static final int HAS_REMOVED_TASKS = 32;
 
-  /** Disks of format 7 and backups of format 6 counted no drop. */
+  /**
+   * Disks of format 7 and backups of format 6 counted no drop, nor kept a removed task's result.
+   */
   private static final int HAS_UNCOUNTED_DROPS = 64;
 
   /** How many changes of the schema a cluster can go back, and how many builds it remembers. */
@@ -115,10 +118,7 @@ public record SchemaHistory(
                 conflicts(build),
                 more,
                 uncountedDrops.conflictsBetween(latest, build),
-                build
-                    .updateNames()
-                    .filter(removedTasks::contains)
-                    .map(SchemaComparison::taskMadeUpdate),
+                removedTasks.stream().flatMap(it -> conflictsWithRemoved(it, build)),
                 addedFields.following(latest, build).conflictsIn(build),
                 addedFields.unrecordedIn(latest, build))
             .flatMap(it -> it)
@@ -381,15 +381,32 @@ public record SchemaHistory(
         latest, deployed, hadEffects, builds, secret, upToDate, addedFields, removedTasks, all);
   }
 
-  private Stream<String> everyTask() {
-    return Stream.concat(removedTasks.stream(), latest.taskNames());
+  private static Stream<Conflict> conflictsWithRemoved(KnownMethod task, Schema build) {
+    return Stream.concat(
+        build
+            .updates()
+            .map(KnownMethod::path)
+            .filter(task.path()::equals)
+            .map(SchemaComparison::taskMadeUpdate),
+        build
+            .tasks()
+            .filter(it -> it.path().equals(task.path()))
+            .flatMap(
+                it ->
+                    StoredResults.conflictOf(it.path(), task.resultMark(), it.resultMark())
+                        .stream()));
+  }
+
+  private Stream<KnownMethod> everyTask() {
+    return Stream.concat(removedTasks.stream(), latest.tasks());
   }
 
   /** An update that was admitted before any such record stays admitted. */
-  private List<String> removedTasksWith(Stream<String> others, Schema last) {
-    List<String> present = Stream.concat(last.taskNames(), last.updateNames()).toList();
+  private List<KnownMethod> removedTasksWith(Stream<KnownMethod> others, Schema last) {
+    List<String> present =
+        Stream.concat(last.tasks(), last.updates()).map(KnownMethod::path).toList();
     return Stream.concat(everyTask(), others)
-        .filter(it -> !present.contains(it))
+        .filter(it -> !present.contains(it.path()))
         .distinct()
         .toList();
   }
@@ -464,8 +481,14 @@ public record SchemaHistory(
         hasBuilds ? in.readLong() : 0,
         (flags & HAS_REGIONS) != 0 ? in.readList(Input::readVarInt) : List.of(),
         readAddedFields(flags, latest, in),
-        (flags & HAS_REMOVED_TASKS) != 0 ? in.readList(Input::readString) : List.of(),
+        (flags & HAS_REMOVED_TASKS) != 0 ? in.readList(_ -> readRemovedTask(flags, in)) : List.of(),
         (flags & HAS_UNCOUNTED_DROPS) != 0 ? UncountedDrops.read(in) : UncountedDrops.ALL);
+  }
+
+  private static KnownMethod readRemovedTask(int flags, Input in) {
+    return new KnownMethod(
+        in.readString(),
+        (flags & HAS_UNCOUNTED_DROPS) != 0 ? in.readInt() : StoredResults.UNRECORDED);
   }
 
   private static AddedFields readAddedFields(int flags, Schema latest, Input in) {
@@ -497,7 +520,7 @@ public record SchemaHistory(
       addedFields.write(out);
     }
     if (!removedTasks.isEmpty()) {
-      out.writeList(removedTasks, (name, _) -> out.writeString(name));
+      out.writeList(removedTasks, (it, _) -> out.writeString(it.path()).writeInt(it.resultMark()));
     }
     uncountedDrops.write(out);
   }

@@ -18,7 +18,7 @@ public enum TypeQualifiers {
   /** It has no such digests, and has the parameters of tasks. */
   TASKS,
 
-  /** It also has the bare numbers in the results of updates and tasks. */
+  /** It also has the marks of the results of updates and tasks. */
   ALL;
 
   boolean ofTasks() {

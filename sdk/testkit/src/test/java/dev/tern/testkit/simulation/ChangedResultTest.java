@@ -2,6 +2,7 @@ package dev.tern.testkit.simulation;
 
 import static dev.tern.testkit.simulation.AddedFieldsTest.after;
 import static dev.tern.testkit.simulation.AddedFieldsTest.schema;
+import static dev.tern.testkit.simulation.AddedFieldsTest.then;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.Instances;
@@ -24,6 +25,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 final class ChangedResultTest {
   private static final String PURSE =
       "long gold; @Update %1$s earn() { return ++gold; } @Query %1$s gold() { return gold; }";
+  private static final String EARN = "@Update %s earn() { throw new Rejected(\"no\"); }";
 
   @ParameterizedTest
   @EnumSource(Instances.class)
@@ -46,12 +48,40 @@ final class ChangedResultTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"long, double", "float, int", "'Map<String, Long>', 'Map<String, Double>'"})
-  void anUpdatesResultDoesNotBecomeAnotherNumberOfItsWidth(String old, String now) {
-    String update = "@Update %s earn() { throw new Rejected(\"no\"); }";
-
-    assertThat(after(update.formatted(old)).objection(schema(update.formatted(now))))
+  @CsvSource({
+    "long, double",
+    "float, int",
+    "'Map<String, Long>', 'Map<String, Double>'",
+    "String, long",
+    "long, String",
+    "String, byte[]",
+    "List<String>, Optional<String>",
+    "long, int",
+    "long, void"
+  })
+  void anUpdatesResultKeepsItsType(String old, String now) {
+    assertThat(after(EARN.formatted(old)).objection(schema(EARN.formatted(now))))
         .contains("stored results of Hero.earn");
+  }
+
+  @Test
+  void aClusterMayGoBackAcrossAWideningButNotOnToAnotherType() {
+    SchemaHistory history = after(EARN.formatted("void"), EARN.formatted("long"));
+
+    assertThat(history.objection(schema(EARN.formatted("void")))).isEmpty();
+    assertThat(then(history, EARN.formatted("void")).objection(schema(EARN.formatted("double"))))
+        .contains("stored results");
+  }
+
+  @Test
+  void aTaskThatWasRemovedComesBackOnlyWithItsResult() {
+    String task =
+        "@Task static java.util.concurrent.CompletableFuture<%s> pay(TaskContext c) { return null; }";
+    SchemaHistory history = after(task.formatted("String"), "int gems;");
+
+    assertThat(history.objection(schema("int gems;" + task.formatted("String")))).isEmpty();
+    assertThat(history.objection(schema("int gems;" + task.formatted("byte[]"))))
+        .contains("stored results of Hero.pay");
   }
 
   @Test

@@ -7,6 +7,7 @@ import static dev.tern.testkit.simulation.AddedFieldsTest.schema;
 import static dev.tern.testkit.simulation.AddedFieldsTest.shown;
 import static dev.tern.testkit.simulation.AddedFieldsTest.then;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
@@ -97,6 +98,35 @@ final class UpgradeCheckTest {
 
     assertThat(shown(hero(third), newState(first), then(formatFour(first, second), second, third)))
         .contains("wear=100");
+  }
+
+  @Test
+  void oneThatSharesAnObjectKeepsItsValueToo() {
+    String first = "List<Integer> all = new ArrayList<>(List.of(1));";
+    String second = first + " List<Integer> worn = all;";
+    String third = second.replace("of(1)", "of(7)");
+
+    assertThat(shown(hero(third), newState(first), then(formatFour(first, second), second, third)))
+        .isEqualTo("{all=[1], worn=[1]}");
+  }
+
+  @Test
+  void aBuildThatChangesOneThatIsTooLargeToRecordIsRefused() {
+    String large = "int edge; byte[] map = new byte[300_000]; { new Random(1).nextBytes(map); }";
+    SchemaHistory history = then(formatFour("int edge;", large), large, large + " int gems;");
+    String changed = large.replace("Random(1)", "Random(2)") + " int gems;";
+
+    assertThatThrownBy(() -> then(history, changed))
+        .hasMessageContaining("changes the initial value of Hero.map");
+    assertThat(history.addedFields().lackValuesOf(hero(changed))).isTrue();
+  }
+
+  @Test
+  void butNotIfNoTwoObjectsEverHadTheSame() {
+    String large = "int edge; byte[] map = new byte[300_000]; { new Random().nextBytes(map); }";
+
+    assertThat(then(formatFour("int edge;", large), large, large + " int gems;").deployed())
+        .hasSize(4);
   }
 
   @Test

@@ -107,6 +107,11 @@ public final class AddedField {
     return Arrays.equals(stored, other.stored);
   }
 
+  /** The header and the value. */
+  public byte[] valueBytes() {
+    return stored.clone();
+  }
+
   int id() {
     return Field.idIn(tag);
   }
