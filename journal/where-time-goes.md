@@ -119,3 +119,8 @@ The machines differ, and many changes lie between the two, so no row is the gain
 | Cold actors after a move | 98,000 loads a second | Move less, or carry a shard's resting actors along. |
 | Disk | 24 GiB does not hold a region's share and two guests' | Spread guests over all nodes, and place standbys by room. |
 | The hosts' CPU | 57 µs a call, against 23 on one machine | Profile at real numbers of actors. |
+
+## The third question
+
+A commit took 14 ms on those machines, and under 5 on one. Which part is the machines' own: a hop through the tunnel, the waking of a halted core, a sync, or steal that grows with a node's load?
+And which size of node, number of loops and beat makes most calls punctual there? One busy region at its real rate answers both, with two small ones for its standby.
