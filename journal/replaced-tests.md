@@ -69,7 +69,7 @@ The backup of a million actors is from [before these changes](consistent-cut.md#
 | C9001 | **no** | Its page has two fixes. `c06151e8` did not have it. |
 | A stored result whose type has changed | **no** | It is [misread](counting-drops.md#results-that-old-clients-read) if its bytes happen to be a whole value of the new type. Refuse every change of an update's bare result, or store the mark with it. |
 | G162 | **no** | Old disks of the directory that lack only the names of actors which died with a region give no sign, so a task can run twice. Treat every cold start after a restore as forgetful. |
-| KN10 | **no**, in part | Only the last 32 retired nodes are told, which is a chosen bound. Those that retired before disk format 8 were never recorded. |
+| KN10 | yes | Every retired node is told, now that the bound of 32 is gone. Those that retired before disk format 8 were never recorded. |
 | U4, D204, WD10, E8006 | yes | No value is lost. An actor that raced the count refuses calls until the next deploy. |
 | O909b, C3003, K7, KN4, WD11, D7, D110, D200, M8 | yes | Each has had the fix that was left. What remains is on no copy, has the bytes of a power cut, or rests on an operator's word. |
 | K18, WD12, E120, E160, E902, E1109, X10, U2009, E151, W60, X200, O40, S8, U7, K10, KN6 | yes | As at `d85df2907`. Only the verdicts at the heads of most of these pages were read again. |

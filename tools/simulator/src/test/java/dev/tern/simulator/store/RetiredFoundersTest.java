@@ -29,13 +29,21 @@ final class RetiredFoundersTest {
         });
   }
 
-  @Test
-  void soDoLaterMembersThatHaveBeenReplacedInTheirTurn() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 11})
+  void soDoLaterMembersHoweverManyHaveComeAndGoneSince(int generations) {
     ScriptedStore.play(
         (cluster, episodes) -> {
           retireAndPutBack(cluster, episodes, 3).forEach(cluster::retire);
           episodes.operator.heal();
           List<StoreMachine> second = retireAndPutBack(cluster, episodes, 3);
+          second.forEach(cluster::retire);
+          cluster.quiet = true;
+          for (int i = 0; i < generations; i++) {
+            retireAndPutBack(cluster, episodes, 3).forEach(cluster::retire);
+          }
+          cluster.quiet = false;
+          cluster.machines.addAll(second);
           second.forEach(it -> it.memory = new StoreMachine.Pages());
           List<Address> own = second.stream().map(it -> it.self.address()).toList();
           second.forEach(it -> it.oldSeeds = own);

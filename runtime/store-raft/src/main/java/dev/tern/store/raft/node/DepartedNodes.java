@@ -13,9 +13,6 @@ final class DepartedNodes {
   private static final String RETIRED = "retired";
   private static final String EXCUSED = "directory.spread";
 
-  /** Each is dialled for good, though most are dead. */
-  private static final int MOST_RETIRED = 32;
-
   private final StoreFolder folder;
   private final DiskWorkers workers;
   private final String region;
@@ -44,25 +41,25 @@ final class DepartedNodes {
             .orElseGet(() -> excusesAll ? save(EXCUSED, listedAbroad) : List.of());
   }
 
-  /** The nodes that have left one of the region's groups, the latest first. */
+  /**
+   * Every address that has left one of the region's groups. None is forgotten, since an old disk
+   * may start there at any time. One that is dead costs a few dials a second.
+   */
   List<Address> retired() {
     return retired;
   }
 
   /** Notes a change of one of the region's groups. */
   void moved(GroupView from, GroupView to) {
-    Stream<Address> left = from.members().stream().filter(it -> !to.members().contains(it));
-    retire(Stream.concat(left, retired.stream()));
+    retire(from.members().stream().filter(it -> !to.members().contains(it)).toList());
   }
 
-  /** Takes over what the neighbours know, who may have been here for longer. */
-  void heardOf(List<Address> retiredEarlier) {
-    retire(Stream.concat(retired.stream(), retiredEarlier.stream()));
-  }
-
-  private void retire(Stream<Address> latestFirst) {
-    List<Address> next = latestFirst.distinct().limit(MOST_RETIRED).toList();
-    retired = next.equals(retired) ? retired : save(RETIRED, next);
+  /** Adds to the list, as with what neighbours know that have been here for longer. */
+  void retire(List<Address> nodes) {
+    if (!nodes.isEmpty()) {
+      List<Address> next = Stream.concat(retired.stream(), nodes.stream()).distinct().toList();
+      retired = next.equals(retired) ? retired : save(RETIRED, next);
+    }
   }
 
   /**

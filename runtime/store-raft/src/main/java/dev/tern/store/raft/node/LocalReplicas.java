@@ -430,7 +430,7 @@ public final class LocalReplicas implements ReplicaOwner {
             || (!plans.isEmpty()
                 && plans.stream()
                     .allMatch(it -> it.group() == DIRECTORY || it.fresh() || !it.includes(self)));
-    departed.heardOf(identity.retiredByNeighbours());
+    departed.retire(identity.retiredByNeighbours());
     departed.review(hint(DIRECTORY), identity.listedAbroad());
     if (moved) {
       List<PlacementPlan> hints = known.values().stream().map(PlacementPlan::hint).toList();
