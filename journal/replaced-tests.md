@@ -9,7 +9,6 @@ This page checks both for the changes from `d85df2907` to `75f54dff1`. The judge
 | --- | --- | --- |
 | `RoomAudit`'s `LeaversGo` | It was widened twice after seeds failed. The widening for rooms that move is gone, with a fix. The other stays: a silent player whose gateway dies may leave after 20 s, where the manual says 12. | A fix of [C9001](bugs/C9001-a-silent-player-leaves-late-if-his-node-dies.md), which has a marked case. Then count from the end of every visit. |
 | `DirectoryCheckClient` | A node that has run a second directory gives no names. Real hosts learn of that by a poll every 200 ms, so the seeds cannot show the race that [G161](bugs/G161-a-deposed-leaders-claims-outlived-a-cold-start.md) leaves. | Have a host ask its store before it answers a check. |
-| The seeds of `rollbacks` | A simulated store now says that no node has a replica, so commits wait for a witness. The judge is stricter for that, but no seed has a region of three real nodes, whose commits do not wait. Two cases of `OnlyRegionGoesBackTest` and half the seeds of `calls` do. | Call `putOnEveryNode()` in some seeds, with the former excuse. |
 | The seeds' job `LOOK_UP_OBJECT` | It became `LOOK_UP_SORTED`, so no seed has a result that a log cannot hold. Such a task is now stuck after a crash, which `TaskAttacksTest` shows. | A job whose judge accepts that it is listed, and demands that its work ran once. |
 
 ## The other replacements

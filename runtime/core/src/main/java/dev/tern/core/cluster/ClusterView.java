@@ -90,10 +90,12 @@ final class ClusterView {
       topology = news.topology();
     }
     // An assignment that outran its topology is dropped; it comes again with the next heartbeat.
+    // Before a restore, the region's id is that of a former one, whose host would never serve.
     Assignment heard = news.assignment();
     if (heard != null
         && heard.isAfter(region(), assignment.number())
-        && topology.region(heard.region()) != null) {
+        && topology.region(heard.region()) instanceof Topology.Region own
+        && !own.former()) {
       assignment = heard;
     }
     if (!before.equals(known())) {

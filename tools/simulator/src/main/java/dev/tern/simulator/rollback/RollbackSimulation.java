@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One seed: actors are updated and moved about, and one region's store goes back to a copy. No
  * actor may then go on in two regions, or without an update. Only if all the region's hosts restart
- * may it lack those that there was no time to mark abroad.
+ * may it lack those that there was no time to mark abroad. Where every node has a replica, commits
+ * wait for no witness, and one restart is enough.
  */
 public final class RollbackSimulation {
   private static final List<String> NAMES =
@@ -36,9 +37,11 @@ public final class RollbackSimulation {
   private final SimCluster cluster;
   private final MovingActors actors;
   private final SimRegion victim;
+  private final boolean replicaOnEveryNode;
 
-  private RollbackSimulation(World world, int moreNodes) {
+  private RollbackSimulation(World world, int moreNodes, boolean replicaOnEveryNode) {
     this.world = world;
+    this.replicaOnEveryNode = replicaOnEveryNode;
     cluster = new SimCluster(world, new Catalog(List.of(SingleProbeType.INSTANCE)), Wiring.DIRECT);
     int regions = world.chance(0.15) ? 1 : world.random().nextInt(2, NAMES.size() + 1);
     for (String name : NAMES.subList(0, regions)) {
@@ -47,6 +50,8 @@ public final class RollbackSimulation {
       SimRegion region = cluster.start(new RegionShape(name, nodes, 1, groups, 1 << 20));
       if (world.chance(0.4)) {
         region.store().makeDatabase();
+      } else if (replicaOnEveryNode) {
+        region.store().putOnEveryNode();
       }
       region.connect(CallerSettings.defaults());
     }
@@ -59,7 +64,7 @@ public final class RollbackSimulation {
     world.traceTo(trace);
     Throwable failure = null;
     try {
-      new RollbackSimulation(world, seed % 8 == 7 ? 4 : 0).play();
+      new RollbackSimulation(world, seed % 8 == 7 ? 4 : 0, seed % 4 == 2).play();
     } catch (RuntimeException | AssertionError e) {
       failure = e;
     }
@@ -144,7 +149,8 @@ public final class RollbackSimulation {
       default -> victim.nodes().forEach(SimNode::losePower);
     }
     long running = victim.nodes().stream().filter(it -> it.process().alive()).count();
-    actors.excuseLast(victim.store().isDatabase() || running > 0 ? 0 : MARKED_WITHIN_MS);
+    boolean witnessed = running > 0 && !replicaOnEveryNode;
+    actors.excuseLast(victim.store().isDatabase() || witnessed ? 0 : MARKED_WITHIN_MS);
     victim.store().putBack(old);
     world.runForMs(world.random().nextLong(3000));
     victim.nodes().forEach(SimNode::start);
