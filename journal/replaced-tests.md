@@ -10,7 +10,6 @@ This page checks both for the changes from `d85df2907` to `75f54dff1`. The judge
 | `RoomAudit`'s `LeaversGo` | It was widened twice after seeds failed. The widening for rooms that move is gone, with a fix. The other stays: a silent player whose gateway dies may leave after 20 s, where the manual says 12. | A fix of [C9001](bugs/C9001-a-silent-player-leaves-late-if-his-node-dies.md), which has a marked case. Then count from the end of every visit. |
 | `DirectoryCheckClient` | A node that has run a second directory gives no names. Real hosts learn of that by a poll every 200 ms, so the seeds cannot show the race that [G161](bugs/G161-a-deposed-leaders-claims-outlived-a-cold-start.md) leaves. | Have a host ask its store before it answers a check. |
 | The seeds of `rollbacks` | A simulated store now says that no node has a replica, so commits wait for a witness. The judge is stricter for that, but no seed has a region of three real nodes, whose commits do not wait. Two cases of `OnlyRegionGoesBackTest` and half the seeds of `calls` do. | Call `putOnEveryNode()` in some seeds, with the former excuse. |
-| The seeds' job `LOOK_UP_OBJECT` | It became `LOOK_UP_SORTED`, so no seed has a result that a log cannot hold. Such a task is now stuck after a crash, which `TaskAttacksTest` shows. | A job whose judge accepts that it is listed, and demands that its work ran once. |
 
 ## The other replacements
 
@@ -31,6 +30,7 @@ This page checks both for the changes from `d85df2907` to `75f54dff1`. The judge
 | `StoredResultsTest`, `LostChildTaskTest`, `CutRestoreTest`, `GuestSimulation` | as strict | Each reaches its state another way, and keeps its assertions. The last no longer reads a retired member's files. |
 | `NewWitnessTest#aLargeRegionThatIsCutOffBearsTheLossOfOneWitnessAfterAnother` | as strict | Its client joins before the losses. Shards now begin elsewhere, so the case had killed all three seeds of a new one. |
 | `StandbyTest#aStandbyThatIsAwayStopsNoCallAndSoonNoLetter` | restored | It had been given a wait of 6 s after it failed. The case without that wait is back, marked as [R9102](bugs/R9102-a-second-letter-waits-when-a-standby-goes-early.md). |
+| The seeds' job `LOOK_UP_OBJECT` | restored | It had become `LOOK_UP_SORTED`. It is back beside that. Its judge accepts that it is listed for its result, and fails a run that does the work after the result was posted. |
 | `VersionLeapsTest`, and the script of P4101 | replaced | The first went with its method, and `PromotedVersionsTest` has the behaviour. `ThinLinkTest` allows a backlog 1.25 times its size, where the script allowed 3 with a standby. No real processes show P4101 now. |
 | `PlantedBugTest`, and the planted bugs | as strict | Two hints moved, and two ambushes are new. No patch was deleted, and the refreshed ones that were read plant the same bugs. |
 
@@ -59,8 +59,7 @@ The backup of a million actors is from [before these changes](consistent-cut.md#
 | bug | none left? | why, or the fix |
 | --- | --- | --- |
 | R9101 | **no** | A promotion can still tear a letter or a trade if only one group has gone back. Its page has the fix: a vector bears each group's last cold start. |
-| E8003 | **no** | Handlers of a plain future are not seen. Weave them, or give the context a join of its own and have the compiler refuse `allOf` in a task. |
-| E8004 | **no** | The compiler knows the type of each call of `blocking`. It could record that, or refuse a collection that is in no record. |
+| E8003, E8004 | yes | The compiler now weaves a task's plain futures, and records the type of each result of work. What is left is code that it does not compile, or whose type it cannot know. |
 | KN5, for one region | **no** | The loss cannot be avoided, but its silence can. Its page says what each call would have to bear. |
 | D113 | **no**, in part | A value that is large or shared could be recorded by its digest, and a build that changes it refused. What a release of format 6 or 7 took over was never stored. |
 | G60, G61, G110 | **no** | A region that rejoins at addresses that were never taken off the list has no guard. A design with no gap was built, and given up so that such a region may rejoin. Refusing the join until the list has been tidied is untried. |

@@ -1,6 +1,6 @@
 # E8003. A rejection hid a bug in its refund, or in its neighbour
 
-**Fixed,** but for a join of branches that were begun at different times.
+**Fixed.**
 
 **Found by** a scripted simulation of the contract for tasks.
 
@@ -12,7 +12,10 @@ So it ended with `allOf(rejected, throws)`, while `allOf(throws, rejected)` is l
 **Fix** The context's futures are of a subclass, which `TaskStages` lists with the stages that depend on them. An exception is handled if a stage that was given it ended otherwise.
 At a rejection, one that is not handled is the task's failure instead. A `Rejected` keeps no suppressed exceptions, so that subclass watches `whenComplete` itself.
 
-`allOf` makes a plain future, whose handlers are not seen. To count every such exception would list a task that handles it there and is rejected later.
-So it counts only if one of its stages was made in the same turn as one that failed with the rejection. To see those handlers would take weaving, which the test kit does not do.
+`allOf`, `anyOf`, `completedFuture`, `failedFuture` and `new` make plain futures, whose stages are not seen. At first an exception counted only if it was begun in the same turn as the rejection, which missed a join of branches that were begun at different times.
+Now the compiler's `TaskWeaver` rewrites each class file that makes such a future, so that within a task it gets one of the task's own. That holds in the test kit too, and the guess is gone.
+A join of the context's own, with `allOf` refused, would have broken every task that follows the cookbook, and still missed a chain that starts at `completedFuture`.
+
+A library that was compiled without Tern's processor keeps its plain futures. An exception that it handles on one lists the task if that is rejected later, and one that is thrown on one can still be hidden.
 
 **Test** `TaskAttacksTest#aBugBesideARejectionIsListed`. `#anExceptionThatWasHandledDoesNotHoldUpARejection` guards the other side.

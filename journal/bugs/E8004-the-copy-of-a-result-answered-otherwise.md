@@ -1,6 +1,6 @@
 # E8004. The copy of a result of work answered otherwise
 
-**Fixed,** but for a build that changes the elements of a collection which is in no record.
+**Fixed.**
 
 **Found by** a scripted simulation of the contract for tasks.
 
@@ -17,6 +17,10 @@ One renamed the record, for which the manual says that there is nothing to do: t
 - `RenamedRecords` finds a record whose name is gone: by the type that is declared for it, or as the only record of its former file with those components.
   It must have had no interface and no twin, since its name could then have been the result, as with `Approved(id)` and `Declined(id)`.
 
-**Left** Nothing at run time says which type a call of `blocking` has. So a bare `Map<Integer, String>` is given to a build that expects `Long` keys, and a renamed top-level record leaves its task stuck. The manual says both.
+Nothing at run time said which type a call of `blocking` has, so a bare `Map<Integer, String>` was still given to a build that expects `Long` keys.
+The compiler's `TaskWeaver` now writes that type into the class file, at the call or at that of a helper which takes the context and the work. The whole result is read by it.
+To refuse a collection that is in no record would have broken the commonest result, a list of rows.
 
-**Test** `TaskAttacksTest#aMapFromWorkFindsWhatItFoundInTheWork`, `#aWidenedResultOfWorkKeepsItsValues` and `#aRenamedRecordStrandsNoTask`. `#aRecordIsNotTakenForItsTwin` and `WorkResultsTest` guard the other side.
+**Left** Code that casts an `Object`, or a generic helper that wraps the work in work of its own, gives the compiler no type to record. The manual says so.
+
+**Test** `TaskAttacksTest#aMapFromWorkFindsWhatItFoundInTheWork`, `#aWidenedResultOfWorkKeepsItsValues`, `#theElementsOfABareCollectionAreWidenedToo`, `#aBareCollectionOfOtherElementsLeavesItsTaskListed` and `#aRenamedRecordStrandsNoTask`. `#aRecordIsNotTakenForItsTwin` and `WorkResultsTest` guard the other side.

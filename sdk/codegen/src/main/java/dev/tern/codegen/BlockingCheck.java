@@ -63,6 +63,7 @@ final class BlockingCheck implements TaskListener {
   static void install(ProcessingEnvironment environment) {
     try {
       JavacTask.instance(environment).addTaskListener(new BlockingCheck(environment));
+      JavacTask.instance(environment).addTaskListener(new TaskWeaver(environment));
     } catch (IllegalArgumentException notJavac) {
       // A node still stops such a call when it runs.
     }

@@ -2,6 +2,7 @@ package dev.tern.cli;
 
 import static com.tngtech.archunit.base.DescribedPredicate.describe;
 import static com.tngtech.archunit.base.DescribedPredicate.not;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.equivalentTo;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
@@ -19,6 +20,7 @@ import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import com.tngtech.archunit.library.dependencies.SliceAssignment;
 import com.tngtech.archunit.library.dependencies.SliceIdentifier;
+import dev.tern.api.spi.TaskHooks;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -143,9 +145,9 @@ class LayeringTest {
         .and()
         .haveNameNotMatching(".*(Ref|Type)(\\$.*)?")
         .should()
-        .dependOnClassesThat()
-        .resideInAPackage("dev.tern.api.spi..")
-        .because("only generated code needs it")
+        .dependOnClassesThat(
+            resideInAnyPackage("dev.tern.api.spi..").and(not(equivalentTo(TaskHooks.class))))
+        .because("only generated code needs it, and the calls that the compiler weaves in")
         .check(TERN);
   }
 

@@ -5,6 +5,7 @@ import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.api.spi.Target;
+import dev.tern.api.spi.TaskHooks;
 import dev.tern.core.port.Loop;
 import dev.tern.core.task.WorkResults.Tag;
 import java.util.Arrays;
@@ -152,7 +153,11 @@ final class BlockingCall<T> {
     byte[] bytes = Objects.requireNonNull(answer.result());
     return thrownIn(bytes) instanceof Throwable thrown
         ? new Ending(null, thrown, answer)
-        : new Ending(new WorkResultReader(application).read(bytes), null, answer);
+        : new Ending(new WorkResultReader(application).read(bytes, signature()), null, answer);
+  }
+
+  private @Nullable String signature() {
+    return work instanceof TaskHooks.TypedWork<T> it ? it.signature() : null;
   }
 
   private @Nullable Throwable thrownIn(byte[] bytes) {

@@ -1,12 +1,14 @@
 package dev.tern.core.task;
 
 import dev.tern.api.spi.Malformed;
+import java.lang.classfile.Signature;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.GenericArrayType;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
 import java.lang.reflect.TypeVariable;
 import java.lang.reflect.WildcardType;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +25,25 @@ record DeclaredType(Class<?> raw, List<DeclaredType> arguments) {
   private static final List<Class<?>> WHOLE_NUMBERS =
       List.of(Byte.class, Short.class, Integer.class, Long.class);
 
+  static DeclaredType of(Signature type, ClassLoader loader) throws ClassNotFoundException {
+    return switch (type) {
+      case Signature.BaseTypeSig it ->
+          new DeclaredType(
+              MethodType.fromMethodDescriptorString("()" + it.baseType(), null).returnType(),
+              List.of());
+      case Signature.ArrayTypeSig it -> arrayOfKnown(of(it.componentSignature(), loader));
+      case Signature.TypeVarSig _ -> UNKNOWN;
+      case Signature.ClassTypeSig it -> {
+        List<DeclaredType> arguments = new ArrayList<>();
+        for (Signature.TypeArg argument : it.typeArgs()) {
+          arguments.add(of(((Signature.TypeArg.Bounded) argument).boundType(), loader));
+        }
+        yield new DeclaredType(
+            Class.forName(it.className().replace('/', '.'), false, loader), arguments);
+      }
+    };
+  }
+
   DeclaredType argument(int index) {
     return index < arguments.size() ? arguments.get(index) : UNKNOWN;
   }
@@ -32,10 +53,7 @@ record DeclaredType(Class<?> raw, List<DeclaredType> arguments) {
     return switch (type) {
       case Class<?> it when it.isArray() -> arrayOf(resolve(it.componentType()));
       case Class<?> it -> new DeclaredType(it, List.of());
-      case GenericArrayType it -> {
-        DeclaredType element = resolve(it.getGenericComponentType());
-        yield element.equals(UNKNOWN) ? UNKNOWN : arrayOf(element);
-      }
+      case GenericArrayType it -> arrayOfKnown(resolve(it.getGenericComponentType()));
       case ParameterizedType it ->
           new DeclaredType(
               (Class<?>) it.getRawType(),
@@ -85,6 +103,10 @@ record DeclaredType(Class<?> raw, List<DeclaredType> arguments) {
     throw new Malformed(
         "the logged result of blocking work has a %s where this build needs a %s"
             .formatted(value.getClass().getName(), raw.getName()));
+  }
+
+  private static DeclaredType arrayOfKnown(DeclaredType element) {
+    return element.equals(UNKNOWN) ? UNKNOWN : arrayOf(element);
   }
 
   private static DeclaredType arrayOf(DeclaredType element) {

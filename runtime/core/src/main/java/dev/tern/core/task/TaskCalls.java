@@ -7,6 +7,7 @@ import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Output;
 import dev.tern.api.spi.Request;
+import dev.tern.api.spi.TaskHooks;
 import dev.tern.api.spi.TradePart;
 import dev.tern.api.spi.codec.Shape;
 import dev.tern.core.ActorId;
@@ -171,6 +172,11 @@ final class TaskCalls {
     if (sharedVersions.size() < MOST_SHARED_VERSIONS || sharedVersions.containsKey(actor)) {
       sharedVersions.merge(actor, itsVersion, Math::max);
     }
+  }
+
+  /** Gives the code a turn. */
+  void run(Runnable turn) {
+    ScopedValue.where(TaskHooks.RUNNING, context()).run(turn);
   }
 
   /** The context that the code is started with. */

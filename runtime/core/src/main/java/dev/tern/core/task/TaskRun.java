@@ -177,7 +177,8 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run, TimeLimits.Run {
     }
     code.expect(log.earlier());
     try {
-      running = type.start(method(), new Input(first.call().arguments()), code.context());
+      Input arguments = new Input(first.call().arguments());
+      code.run(() -> running = type.start(method(), arguments, code.context()));
     } catch (Malformed e) {
       if (LiveState.awaitsBuild(e, type, shard.host().deployed())) {
         closer.refuse(LiveState.NEWER_ARGUMENT);
@@ -348,9 +349,8 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run, TimeLimits.Run {
     if (phase instanceof Halted) {
       return;
     }
-    code.stages().nextTurn();
     try {
-      call.listener.accept(answer);
+      code.run(() -> call.listener.accept(answer));
     } catch (RunStopped e) {
       stopped(e);
     } catch (RuntimeException e) {

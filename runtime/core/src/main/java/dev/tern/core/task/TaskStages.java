@@ -1,7 +1,6 @@
 package dev.tern.core.task;
 
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.concurrent.CancellationException;
@@ -15,17 +14,16 @@ import org.jspecify.annotations.Nullable;
  * The futures that one run's code was given, and the stages that it chained to them. A join or a
  * {@code whenComplete} that meets two failures passes on only one, and this finds the other.
  *
- * <p>What is chained to a future of the JDK's making, as from {@code allOf}, is not seen, and may
- * be a handler. So an exception counts only beside a rejection of a branch that was begun in the
- * same turn, as the branches of a join are. Code may chain on any thread.
+ * <p>The compiler has {@code allOf} and its like give such futures too. Code may chain on any
+ * thread.
  */
 final class TaskStages {
   private static final int LEAST_SWEEP = 32;
 
-  /** The turns in which the stages that failed with one exception were made. */
+  /** An exception that some stage has failed with. */
   private static final class Failure {
     final Throwable thrown;
-    final BitSet turns = new BitSet();
+
     boolean handled;
 
     Failure(Throwable thrown) {
@@ -37,15 +35,9 @@ final class TaskStages {
   private final List<Failure> failures = new ArrayList<>(0);
   private final IdentityHashMap<Throwable, Failure> byThrown = new IdentityHashMap<>(0);
   private int sweepAt = LEAST_SWEEP;
-  private int turn;
 
   <T> CompletableFuture<T> create() {
     return create(null);
-  }
-
-  /** Says that the code is about to be told an answer. */
-  synchronized void nextTurn() {
-    turn++;
   }
 
   /** What the task's future failed with, or else a bug that this rejection has hidden. */
@@ -54,12 +46,10 @@ final class TaskStages {
       return shown;
     }
     sweep();
-    BitSet turns = failureOf(shown).turns;
+
     return Stream.concat(
             Stream.of(shown.getSuppressed()),
-            failures.stream()
-                .filter(it -> !it.handled && it.turns.intersects(turns))
-                .map(it -> it.thrown))
+            failures.stream().filter(it -> !it.handled).map(it -> it.thrown))
         .filter(it -> !TaskFailures.comesOfRejection(it) && !(it instanceof CancellationException))
         .findFirst()
         .orElse(shown);
@@ -69,7 +59,7 @@ final class TaskStages {
     if (unswept.size() >= sweepAt) {
       sweep();
     }
-    Stage<T> stage = new Stage<>(source, turn);
+    Stage<T> stage = new Stage<>(source);
     unswept.add(stage);
     return stage;
   }
@@ -85,9 +75,7 @@ final class TaskStages {
       return false;
     }
     Failure own = failureIn(stage);
-    if (own != null) {
-      own.turns.set(stage.madeInTurn);
-    }
+
     if (failureIn(stage.source) instanceof Failure given && given != own) {
       given.handled = true;
     }
@@ -110,18 +98,16 @@ final class TaskStages {
         });
   }
 
-  private synchronized void dropped(Throwable thrown, Throwable kept) {
-    failureOf(thrown).turns.set(turn);
-    failureOf(kept).turns.set(turn);
+  private synchronized void dropped(Throwable thrown) {
+    var _ = failureOf(thrown);
   }
 
   private final class Stage<T> extends CompletableFuture<T> {
-    final int madeInTurn;
+
     @Nullable Stage<?> source;
 
-    Stage(@Nullable Stage<?> source, int madeInTurn) {
+    Stage(@Nullable Stage<?> source) {
       this.source = source;
-      this.madeInTurn = madeInTurn;
     }
 
     @Override
@@ -138,7 +124,7 @@ final class TaskStages {
               action.accept(value, failure);
             } catch (Throwable e) {
               if (failure != null) {
-                dropped(e, failure);
+                dropped(e);
               }
               throw e;
             }

@@ -5,6 +5,7 @@ import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.codec.ScalarCodecs;
 import dev.tern.api.spi.codec.Shape.Scalar;
 import dev.tern.core.task.WorkResults.Tag;
+import java.lang.classfile.Signature;
 import java.lang.reflect.Array;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.RecordComponent;
@@ -23,8 +24,17 @@ import org.jspecify.annotations.Nullable;
 record WorkResultReader(ClassLoader loader) {
   /** Throws {@link Malformed} if those classes cannot take the value as it was logged. */
   @Nullable Object read(byte[] bytes) {
+    return read(bytes, (String) null);
+  }
+
+  /** The same, for a value whose type in this build has that signature. */
+  @Nullable Object read(byte[] bytes, @Nullable String signature) {
     try {
-      return read(bytes, DeclaredType.UNKNOWN);
+      return read(
+          bytes,
+          signature == null
+              ? DeclaredType.UNKNOWN
+              : DeclaredType.of(Signature.parseFrom(signature), loader));
     } catch (ReflectiveOperationException
         | IllegalArgumentException
         | ClassCastException

@@ -64,6 +64,10 @@ public final class SimCluster {
     return internet;
   }
 
+  public Catalog catalog() {
+    return catalog;
+  }
+
   /** Gives these actor types to every node that starts from now on. */
   public void deploy(Catalog build) {
     deploy(build, 0);

@@ -25,6 +25,8 @@ public record Job(long id, String path, List<Branch> branches) {
     LOOK_UP,
     /** Posts what blocking work gave, which is a sorted set. */
     LOOK_UP_SORTED,
+    /** Posts what blocking work gave, which no log can hold. A later run must not do it again. */
+    LOOK_UP_OBJECT,
     /** Calls a task of another actor. */
     NEST,
     /** Posts to a multi-instance actor, whose ids hold in one region only. */
@@ -52,7 +54,7 @@ public record Job(long id, String path, List<Branch> branches) {
             case COLLECT, CHOOSE, DRAW, LOOK_UP, POOL -> List.of("", "a");
             case TWINS -> List.of("=", "a", "b");
             case MINT -> List.of("", "a", "b");
-            case LOOK_UP_SORTED, RECOVER -> List.of("");
+            case LOOK_UP_SORTED, LOOK_UP_OBJECT, RECOVER -> List.of("");
             case NEST, NEST_IN_POOL -> List.of(".0", ".0a", ".1", ".1a", ".1b");
             case STRAY -> List.of("a");
             case GAMBLE -> List.of();
@@ -62,8 +64,12 @@ public record Job(long id, String path, List<Branch> branches) {
     return steps;
   }
 
-  /** Whether Tern may rightly find that a retry cannot go on. */
-  boolean mayStayPartDone() {
-    return branches.stream().anyMatch(it -> it.kind() == Kind.GAMBLE);
+  /** Whether Tern may rightly find, for this reason, that a retry cannot go on. */
+  boolean mayStayPartDone(String reason) {
+    return has(Kind.GAMBLE) || (has(Kind.LOOK_UP_OBJECT) && reason.contains("could not hold"));
+  }
+
+  private boolean has(Kind kind) {
+    return branches.stream().anyMatch(it -> it.kind() == kind);
   }
 }

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.random.RandomGenerator;
 
 /** The code of the tasks. It notes postings in the order that their answers come. */
@@ -71,6 +72,7 @@ final class JobRun {
           context
               .blocking(() -> new TreeSet<>(List.of(it.wallet(), it.other())))
               .thenCompose(found -> post(step, found.first(), ""));
+      case LOOK_UP_OBJECT -> lookUpObject(step, it.wallet());
       case NEST ->
           WalletRef.of(context, it.wallet()).work(nested(step, it)).thenAccept(made::addAll);
       case POOL -> pool(step).thenCompose(count -> own(step + "a", count));
@@ -88,6 +90,22 @@ final class JobRun {
               ? completedFuture(0)
               : post(step, outside.nextBoolean() ? it.wallet() : it.other(), "");
     };
+  }
+
+  private CompletableFuture<?> lookUpObject(String step, String wallet) {
+    OutsideWorld outside = context.service(OutsideWorld.class);
+    String name = job.id() + "/" + step;
+    boolean wasPosted = outside.posted().contains(name);
+    return context
+        .<Object>blocking(
+            () -> {
+              if (wasPosted) {
+                outside.redone().add(name);
+              }
+              return new AtomicReference<>(wallet);
+            })
+        .thenCompose(found -> post(step, found.toString(), ""))
+        .thenRun(() -> outside.posted().add(name));
   }
 
   private static CompletableFuture<Boolean> failInVain(TaskContext context, Exception failure) {

@@ -20,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -110,6 +111,11 @@ public final class TaskWorkload {
       throw new Violation(
           "TasksFinish", open.getFirst().job + " is still answered " + open.getFirst().last);
     }
+    Set<String> redone = cluster.catalog().services().get(OutsideWorld.class).redone();
+    if (!redone.isEmpty()) {
+      throw new Violation(
+          "TaskRunsOnce", "the work of " + redone + " was done after its result was posted");
+    }
     Map<Long, List<Posting>> byJob = postingsByJob();
     jobs.forEach(it -> check(it, byJob.getOrDefault(it.job.id(), List.of())));
   }
@@ -135,12 +141,13 @@ public final class TaskWorkload {
   private boolean isHalfDone(Submitted it, @Nullable List<Posting> found) {
     return found != null
         && !found.stream().map(Posting::step).toList().containsAll(it.job.certainSteps())
-        && !(it.job.mayStayPartDone() && isListed(it));
+        && !isRightlyListed(it);
   }
 
-  private boolean isListed(Submitted it) {
+  private boolean isRightlyListed(Submitted it) {
     return cluster.nodes().stream()
         .flatMap(node -> node.stuckTasks().stream())
+        .filter(task -> it.job.mayStayPartDone(task.reason()))
         .map(StuckTask::arguments)
         .anyMatch(arguments -> Arrays.equals(arguments, it.request.arguments()));
   }
@@ -174,7 +181,7 @@ public final class TaskWorkload {
     boolean finished = it.last instanceof Answer.Confirmed;
     if (it.keyed()
         && !finished
-        && !(it.last instanceof Answer.InDoubt && it.job.mayStayPartDone())) {
+        && !(it.last instanceof Answer.InDoubt doubt && it.job.mayStayPartDone(doubt.reason()))) {
       throw new Violation("TasksFinish", it.job + " was answered " + it.last);
     }
   }

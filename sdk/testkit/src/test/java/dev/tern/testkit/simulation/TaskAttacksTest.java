@@ -90,7 +90,10 @@ final class TaskAttacksTest {
         "java.util.concurrent.CompletableFuture.allOf(far.agree().thenCompose(_ -> self.note(bug())), far.decline())",
         "java.util.concurrent.CompletableFuture.allOf(far.decline(), far.agree().thenCompose(_ -> self.note(bug())))",
         "java.util.concurrent.CompletableFuture.allOf(far.decline()).whenComplete((_, _) -> bug())",
-        "far.decline().runAfterBoth(far.agree().thenRun(() -> bug()), () -> {})"
+        "far.decline().runAfterBoth(far.agree().thenRun(() -> bug()), () -> {})",
+        "{ var early = far.decline(); return self.agree().thenCompose(_ -> java.util.concurrent.CompletableFuture.allOf(early, far.agree().thenRun(() -> bug()))); }",
+        "java.util.concurrent.CompletableFuture.allOf(far.decline(), java.util.concurrent.CompletableFuture.allOf(far.agree()).thenRun(() -> bug()))",
+        "java.util.concurrent.CompletableFuture.completedFuture(0).thenCompose(_ -> far.decline()).runAfterBoth(java.util.concurrent.CompletableFuture.completedFuture(0).thenRun(() -> bug()), () -> {})"
       })
   void aBugBesideARejectionIsListed(String rest) {
     deploy("return self.note(\"take\").thenCompose(_ -> %s);".formatted(rest));
@@ -221,6 +224,37 @@ final class TaskAttacksTest {
     deploy(task.formatted("Long", "7L"));
 
     assertEndsWith("sword;");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"context.blocking(", "metered(context, "})
+  void theElementsOfABareCollectionAreWidenedToo(String call) {
+    deployInMidTask(call, "Map.of(7, \"sword\")", "7", "Map.of(7L, \"sword\")", "7L");
+
+    assertEndsWith("sword;");
+  }
+
+  @Test
+  void aBareCollectionOfOtherElementsLeavesItsTaskListed() {
+    deployInMidTask(
+        "context.blocking(", "Map.of(7, \"sword\")", "7", "Map.of(\"7\", \"sword\")", "\"7\"");
+    scenario.world.runForMs(120_000);
+
+    assertThat(notes()).isEmpty();
+    assertThat(stuck()).hasSize(1);
+  }
+
+  private void deployInMidTask(String call, String oldMap, String oldKey, String map, String key) {
+    String task =
+        """
+        return %s() -> %s)
+            .thenCompose(it -> far.agree().thenCompose(_ -> self.note(it.getOrDefault(%s, "nothing"))));
+        """;
+    deploy(task.formatted(call, oldMap, oldKey));
+    scenario.partition();
+    buy();
+    scenario.heal();
+    deploy(task.formatted(call, map, key));
   }
 
   @Test
