@@ -1,6 +1,6 @@
 # R9101. A restart on old disks can tear the standby's cut
 
-**Partly fixed.** It takes a region of several store groups, which restarts on old disks and is then promoted. One group's shipping must have been behind since before those disks were copied.
+**Fixed.** It takes a region of several store groups, which restarts on old disks and is then promoted. One group's shipping must have been behind since before those disks were copied.
 
 **Found by** One of 700 fresh standby seeds.
 
@@ -15,7 +15,14 @@ That wait is not reported as lag, or a group with no leader would have the stand
 
 **Cost** A region that restarts while one of its groups has no leader ships nothing of the others, so they wait for it too.
 
-**Left** The other group must find out that it has gone back. It does not if only one group has, nor if its spare answers before its standby and holds no more than the old disks. Hosts that ran on through the restart lift the hold with what they knew before.
-To close those, a vector would need each group's last cold start, and an entry would be met only if none lies between that and the position that it needs.
+**The rest** That other group does not find out if only one group has gone back, nor if its spare answers first. So each position in a vector now bears its group's last cold starts (`LogHistory`), and so does a holder's header.
+A need is met only if the holder's log had the same last cold start at that position. A spare's tail is not added to a standby of another history.
 
-**Test** `StandbyTest#norIfTheRegionHasRestartedOnDisksFromBeforeTheGift`, which failed before.
+- The last cold start alone would not do. An operator restarts a region that has stopped, and the second cold start would hide the first. Four are kept.
+- Its position alone would not do either, since two starts on the same disks have the same. It bears 20 bits of the id.
+- A vector that meets two histories is *forked*, and nothing that needs it passes the gate. To stop the region for that would have been for good, though its right disks may have been put back. So the keeper leaves the witnesses 20 s to stop it, and then begins a new term.
+- Cold starts of disk format 7 are not listed, since one replica may replay an entry that another applied before the upgrade.
+
+**Left** The same tear after four more cold starts, each later than the lost position, if no vector has met both histories by then.
+
+**Test** `StandbyTest#norIfTheRegionHasRestartedOnDisksFromBeforeTheGift`, and `#norIfOnlyTheGiversGroupHasGoneBack`, which failed before. `LogVectorTest`.

@@ -165,16 +165,9 @@ public record Standby(
         lease);
   }
 
-  /**
-   * The vector that needs no entry, and only this revision. That has the place after the groups.
-   */
+  /** The vector that needs no entry, and only this revision. */
   public LogVector start() {
-    return LogVector.startOf(term).raised(groups, revision > term ? revision : 0);
-  }
-
-  /** The latest revision that a vector has met. */
-  public long revisionOf(LogVector vector) {
-    return Math.max(vector.term(), vector.position(groups));
+    return LogVector.startOf(term, revision);
   }
 
   /** The next term, in which the region is to choose its holders. */

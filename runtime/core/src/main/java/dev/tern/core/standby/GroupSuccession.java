@@ -94,7 +94,7 @@ final class GroupSuccession {
   }
 
   private void note(LogVector vector) {
-    if (group.plan().revisionOf(vector) == group.plan().revision()) {
+    if (vector.revision() == group.plan().revision()) {
       begunBy = Math.min(begunBy, vector.position(group.number()));
     }
   }

@@ -46,7 +46,9 @@ public final class LeftoverShipping {
           && disk.mayHold(held)
           && disk.read(held.position(), PAGE_BYTES) instanceof LogSpan span
           && span.through().position() > held.position()) {
-        ask(new StandbyRequest.Ship(plan.start(), span), now -> shipped(held, now));
+        // A stopped disk gives nothing past a cold start.
+        LogSpan page = span.in(held.history());
+        ask(new StandbyRequest.Ship(plan.start(), page), now -> shipped(held, now));
         return;
       }
     }

@@ -2,20 +2,40 @@ package dev.tern.core.standby;
 
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
+import dev.tern.core.store.LogHistory;
 
 /**
  * A place in a group's log.
  *
  * @param stamp tells it from the same position of a log that has gone back and grown again
+ * @param history tells that of the positions before it
  */
-public record LogPoint(long position, long stamp) {
+public record LogPoint(long position, long stamp, LogHistory history) {
   public static final LogPoint START = new LogPoint(0, 0);
 
+  /** Added to a stored position if a history follows. Disk format 7 has none. */
+  private static final long WITH_HISTORY = 1L << 48;
+
+  public LogPoint(long position, long stamp) {
+    this(position, stamp, LogHistory.UNKNOWN);
+  }
+
+  /** The same place in a log with this history, which may go further. */
+  public LogPoint in(LogHistory log) {
+    return new LogPoint(position, stamp, log.through(position));
+  }
+
   public static LogPoint read(Input in) {
-    return new LogPoint(in.readVarLong(), in.readVarLong());
+    long position = in.readVarLong();
+    long stamp = in.readVarLong();
+    return position < WITH_HISTORY
+        ? new LogPoint(position, stamp)
+        : new LogPoint(position - WITH_HISTORY, stamp, LogHistory.read(in));
   }
 
   public Output write(Output out) {
-    return out.writeVarLong(position).writeVarLong(stamp);
+    return history.isKnown()
+        ? history.write(out.writeVarLong(position + WITH_HISTORY).writeVarLong(stamp))
+        : out.writeVarLong(position).writeVarLong(stamp);
   }
 }

@@ -2,6 +2,7 @@ package dev.tern.core.standby;
 
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
+import dev.tern.core.store.LogHistory;
 import java.util.List;
 
 /**
@@ -10,6 +11,11 @@ import java.util.List;
 public record LogSpan(long after, LogPoint through, List<ShippedEntry> entries) {
   public static LogSpan emptyAt(LogPoint point) {
     return new LogSpan(point.position(), point, List.of());
+  }
+
+  /** The same, of a log with this history, which may go further. */
+  public LogSpan in(LogHistory history) {
+    return new LogSpan(after, through.in(history), entries);
   }
 
   public long sizeBytes() {

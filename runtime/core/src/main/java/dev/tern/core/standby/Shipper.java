@@ -73,6 +73,7 @@ public final class Shipper {
   private boolean sealed;
   private boolean outrun;
   private boolean diverged;
+  private boolean forked;
   private boolean gathering;
   private boolean closed;
 
@@ -184,6 +185,9 @@ public final class Shipper {
     if (holderWentBack() || (copy.empty() && (gated() || standby.known()))) {
       return State.BROKEN;
     }
+    if (forked) {
+      return State.FORKED;
+    }
     if (outrun) {
       return State.OUTRUN;
     }
@@ -226,6 +230,8 @@ public final class Shipper {
 
   private void tick() {
     if (!closed) {
+      LogVector all = stored.merge(log.vector());
+      forked = all.forked() && all.term() == plan.term();
       pump();
       answerPolls(loop.millis());
       loop.scheduleMs(TICK_MS, this::tick);
@@ -267,7 +273,7 @@ public final class Shipper {
     if (!due.isEmpty()
         && standby.known()
         && !holderWentBack()
-        && plan.revisionOf(log.vector()) <= plan.revision()) {
+        && log.vector().revision() <= plan.revision()) {
       link.passOn(plan.region(), group, due);
     }
   }
@@ -310,17 +316,18 @@ public final class Shipper {
   }
 
   private void advanced() {
-    long held = Math.max(standby.held().position(), spare.held().position());
+    LogPoint furthest = spareHoldsMore() ? spare.held() : standby.held();
+    long held = furthest.position();
     if (held <= stored.position(group) || holderWentBack()) {
       return;
     }
     LogVector vector = log.vector();
-    if (plan.revisionOf(vector) > plan.revision()) {
+    if (vector.revision() > plan.revision()) {
       return; // A promotion may rest on a holder that this plan does not name.
     }
     held = succession == null ? held : succession.storedOf(held, vector);
     if (held > stored.position(group)) {
-      stored = stored.raised(group, held);
+      stored = stored.raised(group, held, furthest.history());
       answerPolls(Long.MAX_VALUE);
     }
   }

@@ -90,9 +90,10 @@ final class StandbyFeed {
   /** A standby takes a term only once the log is seen to follow on. Until then it can be filled. */
   private void ship(LogSpan span, Consumer<Result<StandbyReply>> done) {
     // An entry's needs in its own group are met by the order of the log, and must not hold it.
+    LogPoint end = span.through();
     StandbyRequest ship =
         new StandbyRequest.Ship(
-            stored.get().raised(group.number(), span.through().position()), span);
+            stored.get().raised(group.number(), end.position(), end.history()), span);
     if (entries.known()) {
       group.request(holder, ship, done);
       return;

@@ -260,7 +260,7 @@ public final class StandbyGate {
         && plan.phase() == Standby.Phase.READY
         && plan.successor() == 0
         && needs.term() == stored.term()
-        && plan.revisionOf(needs) <= plan.revisionOf(stored)
+        && needs.revision() <= stored.revision()
         && !isLate();
   }
 

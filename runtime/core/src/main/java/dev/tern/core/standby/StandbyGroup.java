@@ -32,6 +32,9 @@ public record StandbyGroup(Rows rows) {
    * read once, and no entry is read that was held or released in it.
    */
   public interface Rows {
+    /** How many groups the region's store was founded with. */
+    int foundingGroups();
+
     StandbyHeader header();
 
     void put(StandbyHeader header);
@@ -171,7 +174,7 @@ public record StandbyGroup(Rows rows) {
       if (entry.position() <= end) {
         continue;
       }
-      holding |= stored != null && !stored.covers(entry.needs());
+      holding |= stored != null && !meets(stored, entry);
       if (holding) {
         rows.hold(entry);
       } else {
@@ -189,7 +192,7 @@ public record StandbyGroup(Rows rows) {
       ShippedEntry entry = rows.heldAfter(settled);
       if (entry == null) {
         settled = was.through().position();
-      } else if (stored.covers(entry.needs())) {
+      } else if (meets(stored, entry)) {
         rows.apply(entry);
         settled = entry.position();
         bytes += entry.bytes().length;
@@ -203,12 +206,17 @@ public record StandbyGroup(Rows rows) {
 
   private StandbyHeader takeOver(StandbyHeader was, LogVector ends) {
     StandbyHeader next = applyHeld(was, ends);
-    if (rows.heldAfter(next.settled()) instanceof ShippedEntry it && ends.covers(it.needs())) {
+    if (rows.heldAfter(next.settled()) instanceof ShippedEntry it && meets(ends, it)) {
       return next;
     }
     release(next.settled(), next.through().position());
     rows.takeOver();
     return next.as(Role.PROMOTED, true, next.term());
+  }
+
+  private boolean meets(LogVector stored, ShippedEntry entry) {
+    int groups = rows.foundingGroups();
+    return stored.foundedWith(groups).covers(entry.needs().foundedWith(groups));
   }
 
   private void release(long after, long through) {
@@ -224,7 +232,7 @@ public record StandbyGroup(Rows rows) {
     while (rows.heldAfter(last) instanceof ShippedEntry entry) {
       bytes += entry.bytes().length;
       if (bytes > PAGE_BYTES && !entries.isEmpty()) {
-        return new LogSpan(after, new LogPoint(last, 0), entries);
+        return new LogSpan(after, new LogPoint(last, 0), entries).in(header.through().history());
       }
       entries.add(entry);
       last = entry.position();

@@ -58,6 +58,13 @@ public final class StandbyKeeper {
 
   private static final long FOUNDING_MS = 60_000;
 
+  /**
+   * A store that has gone back is stopped by its witnesses well within this, and then needs the
+   * standby as it is. One that runs on, as when its right disks have been put back, needs a new
+   * term.
+   */
+  private static final long FORK_BORNE_MS = 20_000;
+
   private final Loop loop;
   private final Store store;
   private final Directory directory;
@@ -87,6 +94,7 @@ public final class StandbyKeeper {
 
   private long startedAtMs;
   private long inTimeAtMs;
+  private long forkedSinceMs = Long.MAX_VALUE;
   private boolean ticking;
   private boolean beginning;
   private boolean proposing;
@@ -118,6 +126,7 @@ public final class StandbyKeeper {
       inTimeAtMs = startedAtMs;
       holderHeardAtMs = startedAtMs;
       aloneAtMs = startedAtMs;
+      forkedSinceMs = Long.MAX_VALUE;
       heard.clear();
       loop.execute(() -> tick(shipping));
     }
@@ -145,6 +154,7 @@ public final class StandbyKeeper {
     Standby plan = gate.plan();
     if (stored.term() != plan.term()) {
       stored = LogVector.startOf(plan.term());
+      forkedSinceMs = Long.MAX_VALUE;
       newUntilMs =
           plan.term() == 1 || plan.region() == 0 ? loop.millis() + FOUNDING_MS : newUntilMs;
     }
@@ -159,6 +169,9 @@ public final class StandbyKeeper {
         .filter(it -> it.roundTripMs() >= 0)
         .forEach(it -> leastRoundTripMs.merge(it.region(), it.roundTripMs(), Math::min));
     probeDirectory();
+    if (any(it -> it.state() == State.FORKED)) {
+      forkedSinceMs = Math.min(forkedSinceMs, loop.millis());
+    }
     if (any(it -> it.state() == State.DIVERGED)) {
       cluster.storeTrust().wentBack("the region's standby holds a commit");
     } else if (!proposing && loop.millis() - startedAtMs >= CHOOSE_AFTER_MS) {
@@ -396,7 +409,7 @@ public final class StandbyKeeper {
   }
 
   private boolean broken() {
-    return any(it -> it.state() == State.BROKEN);
+    return any(it -> it.state() == State.BROKEN) || forkedSinceMs < loop.millis() - FORK_BORNE_MS;
   }
 
   private boolean outrun() {
@@ -419,11 +432,11 @@ public final class StandbyKeeper {
   }
 
   private void begun(LogVector seen, Standby plan) {
-    floor = plan.revisionOf(seen) == plan.revision() ? seen : floor;
+    floor = seen.revision() == plan.revision() ? seen : floor;
   }
 
   private boolean hasBegun(Standby plan) {
-    return plan.revisionOf(floor) == plan.revision();
+    return floor.revision() == plan.revision();
   }
 
   /** If one fails, the next tick starts again. */

@@ -3,6 +3,7 @@ package dev.tern.core.standby;
 import dev.tern.core.directory.Standby;
 import dev.tern.core.port.Result;
 import dev.tern.core.standby.StandbyHeader.Role;
+import dev.tern.core.store.LogHistory;
 import dev.tern.core.store.LogVector;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -73,7 +74,7 @@ public final class StandbyTakeover {
     askBoth(
         group,
         new StandbyRequest.Seal(),
-        (standby, spare) -> addTail(group, standby, spare.through().position(), next));
+        (standby, spare) -> addTail(group, standby, spare.through(), next));
   }
 
   private void askBoth(
@@ -110,10 +111,12 @@ public final class StandbyTakeover {
     return spare.term() == plan.term() ? spare : StandbyHeader.EMPTY;
   }
 
-  private void addTail(int group, StandbyHeader standby, long spareEnd, Runnable next) {
+  private void addTail(int group, StandbyHeader standby, LogPoint spareEnd, Runnable next) {
     long end = standby.through().position();
-    if (end >= spareEnd) {
-      ends = ends.raised(group, end);
+    LogHistory history = standby.through().history();
+    // A group that went back while its standby was away has fed the spare another history.
+    if (end >= spareEnd.position() || spareEnd.history().lacks(end, history)) {
+      ends = ends.raised(group, end, history);
       next.run();
       return;
     }

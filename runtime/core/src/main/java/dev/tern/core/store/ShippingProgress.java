@@ -33,6 +33,8 @@ public record ShippingProgress(
     OUTRUN,
     /** A holder has lost something that it held, so nothing more is stored in this term. */
     BROKEN,
+    /** The group's entries rest on some that a group has lost, so no promotion would keep them. */
+    FORKED,
     /** The standby or the spare holds entries that the group lacks. So the store has gone back. */
     DIVERGED
   }

@@ -11,6 +11,7 @@ import dev.tern.core.standby.Shipper;
 import dev.tern.core.standby.StandbyLink;
 import dev.tern.core.standby.StandbyReply;
 import dev.tern.core.standby.StandbyRequest;
+import dev.tern.core.store.LogHistory;
 import dev.tern.core.store.LogVector;
 import dev.tern.core.store.StoredNotice;
 import java.util.ArrayList;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** The log of one group of a simulated store, and its leader's {@link Shipper}. */
 public final class SimGroupLog {
   /** All that goes back when the group's disks do. */
-  record Copy(long first, List<Stamped> entries, LogVector vector) {}
+  record Copy(long first, List<Stamped> entries, LogVector vector, LogHistory history) {}
 
   private record Stamped(ShippedEntry entry, long stamp) {}
 
@@ -40,6 +41,7 @@ public final class SimGroupLog {
 
   private long stamp = 1;
   private LogVector vector = LogVector.NONE;
+  private LogHistory history = LogHistory.ORIGIN;
   private @Nullable Leader leader;
   private long delayNanos;
   private long fillNanos;
@@ -91,7 +93,7 @@ public final class SimGroupLog {
   /** Logs an entry that has been applied, and returns the group's vector after it. */
   LogVector append(LogVector needs, Supplier<byte[]> bytes) {
     long position = end() + 1;
-    vector = vector.afterEntry(group, position, needs);
+    vector = vector.afterEntry(group, position, history, needs);
     if (leader == null) {
       first++;
     } else {
@@ -101,12 +103,18 @@ public final class SimGroupLog {
     return vector;
   }
 
+  void coldStart(long id) {
+    changeLeader();
+    history = history.afterColdStart(end() + 1, id);
+    append(LogVector.NONE, SimLogEntry::ofColdStart);
+  }
+
   @Nullable Shipper shipper() {
     return leader == null ? null : leader.shipper();
   }
 
   Copy copy() {
-    return new Copy(first, List.copyOf(entries), vector);
+    return new Copy(first, List.copyOf(entries), vector, history);
   }
 
   void putBack(Copy copy) {
@@ -114,6 +122,7 @@ public final class SimGroupLog {
     entries.clear();
     entries.addAll(copy.entries());
     vector = copy.vector();
+    history = copy.history();
   }
 
   private long end() {
@@ -170,7 +179,7 @@ public final class SimGroupLog {
     @Override
     public boolean mayHold(LogPoint point) {
       return point.position() <= first
-          || (point.position() <= end() && point.equals(pointAt(point.position())));
+          || (point.position() <= end() && point.stamp() == pointAt(point.position()).stamp());
     }
 
     @Override
@@ -187,7 +196,7 @@ public final class SimGroupLog {
         }
         span.add(it.entry());
       }
-      return new LogSpan(after, pointAt(after + span.size()), span);
+      return new LogSpan(after, pointAt(after + span.size()), span).in(history);
     }
 
     @Override

@@ -78,6 +78,11 @@ public final class SimGuestStore {
     }
 
     @Override
+    public int foundingGroups() {
+      return groups.size();
+    }
+
+    @Override
     public StandbyHeader header() {
       return header;
     }

@@ -151,6 +151,13 @@ public final class SimStore {
     coldStart();
   }
 
+  /** The same of one group alone. All of them start cold. */
+  public void putBack(Copy copy, int group) {
+    tables.replace(group, copy.tables);
+    logs.get(group).putBack(copy.logs.get(group));
+    coldStart();
+  }
+
   /** As when most of its replicas have started again at once. A database notices nothing. */
   public void coldStart() {
     if (!database) {
@@ -159,8 +166,7 @@ public final class SimStore {
       cuts.restart(cuts.passed());
       for (int group = 0; group < groups; group++) {
         tables.endEpochs(group);
-        logs.get(group).changeLeader();
-        logs.get(group).append(LogVector.NONE, SimLogEntry::ofColdStart);
+        logs.get(group).coldStart(coldStartOf(group));
       }
     }
   }

@@ -251,6 +251,54 @@ class StandbyTest {
     assertThat(tags(other, taker)).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void norIfOnlyTheGiversGroupHasGoneBack(int restarts) {
+    found(3);
+    SimRegion other = spare();
+    String giver = keyWhere(shard -> Store.groupOf(shard, 2) == 0);
+    String taker = keyWhere(shard -> Store.groupOf(shard, 2) == 1);
+    loseTheGiversPartOfAGift(giver, taker);
+    for (int i = 1; i < restarts; i++) {
+      home.store().coldStart();
+      world.runForMs(3000);
+    }
+    home.destroyServers();
+
+    promote(other, sites::powerOff);
+
+    assertThat(tags(other, giver)).isEmpty();
+    assertThat(tags(other, taker)).isEmpty();
+  }
+
+  @Test
+  void aRegionThatRunsOnAfterSuchALossIsProtectedAgain() {
+    found(3);
+    SimRegion other = spare();
+    loseTheGiversPartOfAGift(
+        keyWhere(shard -> Store.groupOf(shard, 2) == 0),
+        keyWhere(shard -> Store.groupOf(shard, 2) == 1));
+    world.runForMs(25_000);
+    msToConfirm(home, buy());
+    home.destroyServers();
+
+    promote(other, sites::powerOff);
+
+    assertThat(tags(other)).contains(lastTag);
+  }
+
+  private void loseTheGiversPartOfAGift(String giver, String taker) {
+    SimStore.Copy old = home.store().copy();
+    home.store().logs().getFirst().delayShippingMs(600_000);
+    msToConfirm(home, CoinJarRef.Requests.give(giver, 7, taker));
+    world.runForMs(400);
+    home.nodes().forEach(SimNode::losePower);
+    home.store().logs().getFirst().delayShippingMs(0);
+    home.store().putBack(old, 0);
+    home.nodes().forEach(SimNode::start);
+    world.runForMs(5000);
+  }
+
   @Test
   void anActorThatIsAskedBackOnItsWayOutStaysIfTheMoveIsLost() {
     found(3);

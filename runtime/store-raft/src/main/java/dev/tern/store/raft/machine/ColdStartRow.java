@@ -14,7 +14,7 @@ public final class ColdStartRow {
 
   /** Whether an entry of a region's log records a cold start. */
   public static boolean isSetBy(Input entry) {
-    return entry.remaining() > 0 && entry.readByte() == RegionRequests.Kind.COLD_START.ordinal();
+    return entry.remaining() > 0 && RegionRequests.Kind.isColdStart(entry.readByte());
   }
 
   /** {@link Store#NO_COLD_START} only while a log of disk format 5 or less is replayed. */

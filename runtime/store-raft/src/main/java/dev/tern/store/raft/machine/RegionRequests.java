@@ -16,7 +16,8 @@ public final class RegionRequests {
   enum Kind {
     COMMIT,
     FENCES,
-    COLD_START,
+    /** Of disk format 7. Some replicas may have applied it then, so no history lists it. */
+    OLD_COLD_START,
     /** A commit that follows its needs. */
     COMMIT_WITH_NEEDS,
     /** A {@link StandbyRequest}. */
@@ -24,7 +25,12 @@ public final class RegionRequests {
     /** A {@link FillStep}. */
     FILL,
     /** An epoch, and fences that lead above it. */
-    FENCES_ABOVE
+    FENCES_ABOVE,
+    COLD_START;
+
+    static boolean isColdStart(int ordinal) {
+      return ordinal == COLD_START.ordinal() || ordinal == OLD_COLD_START.ordinal();
+    }
   }
 
   /** A question's first byte. */

@@ -46,7 +46,8 @@ public record RegionRules(int group, int groups) implements GroupRules {
         entry.readVarLong();
         validateFences(entry);
       }
-      case COLD_START -> throw new Malformed("only a group's leader records a cold start");
+      case COLD_START, OLD_COLD_START ->
+          throw new Malformed("only a group's leader records a cold start");
     }
   }
 
@@ -69,16 +70,24 @@ public record RegionRules(int group, int groups) implements GroupRules {
     return switch (kind) {
       case COMMIT, COMMIT_WITH_NEEDS, FENCES, FENCES_ABOVE -> {
         LogVector needs = StandbyEntries.needs(kind, entry);
-        LogVector reached = VectorRow.advance(group, index, needs, tables, writer);
+        LogVector reached = VectorRow.advance(this, index, needs, tables, writer);
         yield reached.write(changeShards(kind, term, entry, tables, writer)).toBytes();
       }
       // A standby's epochs are its region's, and a cold start of its own must not end them.
-      case COLD_START ->
+      case COLD_START, OLD_COLD_START ->
           StandbyRows.isMirror(tables)
               ? new byte[0]
-              : changeShards(kind, term, entry, tables, writer).toBytes();
+              : startCold(kind, index, entry.readLong(), tables, writer);
       case STANDBY, FILL -> new StandbyRows(this, index, tables, writer).take(kind, entry);
     };
+  }
+
+  private byte[] startCold(Kind kind, long index, long id, Tables tables, Tables.Writer writer)
+      throws IOException {
+    if (kind == Kind.COLD_START) {
+      VectorRow.read(this, tables).afterColdStart(index, id).write(tables, writer);
+    }
+    return endEpochs(id, tables, writer).toBytes();
   }
 
   /** All that an entry does in a standby too. It has been read as far as its needs. */
@@ -89,7 +98,7 @@ public record RegionRules(int group, int groups) implements GroupRules {
       case FENCES -> fence(entry, leastEpoch(term), tables, writer);
       case FENCES_ABOVE ->
           fence(entry, Math.max(leastEpoch(term), entry.readVarLong() + 1), tables, writer);
-      case COLD_START -> endEpochs(entry.readLong(), tables, writer);
+      case COLD_START, OLD_COLD_START -> endEpochs(entry.readLong(), tables, writer);
       case STANDBY, FILL -> throw new Malformed("a standby's own entries are not shipped");
     };
   }

@@ -105,7 +105,7 @@ public final class StandbyEntries {
 
   public static boolean isColdStart(ShippedEntry shipped) {
     byte[] bytes = shipped.bytes();
-    return bytes.length == 1 + 2 * Long.BYTES && bytes[Long.BYTES] == Kind.COLD_START.ordinal();
+    return bytes.length == 1 + 2 * Long.BYTES && Kind.isColdStart(bytes[Long.BYTES]);
   }
 
   static void apply(ShippedEntry shipped, Tables tables, Tables.Writer writer) throws IOException {

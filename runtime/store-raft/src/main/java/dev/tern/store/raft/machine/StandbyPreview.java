@@ -31,14 +31,14 @@ final class StandbyPreview implements ReplicatedStateMachine.Preview {
     StandbyHeader known = header;
     header = null;
     int kind = entry.remaining() == 0 ? -1 : entry.readByte();
-    if (kind != Kind.STANDBY.ordinal() && kind != Kind.COLD_START.ordinal()) {
+    if (kind != Kind.STANDBY.ordinal() && !Kind.isColdStart(kind)) {
       return null;
     }
     StandbyHeader was = known != null ? known : machine.read(StandbyRows::headerOf);
     if (was.role() != StandbyHeader.Role.STANDBY || was.sealed()) {
       return null;
     }
-    if (kind == Kind.COLD_START.ordinal()) {
+    if (Kind.isColdStart(kind)) {
       header = was;
       return new byte[0];
     }

@@ -109,6 +109,11 @@ final class StandbyRows implements StandbyGroup.Rows {
   }
 
   @Override
+  public int foundingGroups() {
+    return rules.groups();
+  }
+
+  @Override
   public StandbyHeader header() {
     return header;
   }

@@ -126,6 +126,10 @@ public final class TableMachine implements ReplicatedStateMachine {
     cuts.age(1);
   }
 
+  GroupRules rules() {
+    return rules;
+  }
+
   @Override
   public byte[] coldStart(long id) {
     return rules.coldStart(id);

@@ -2,34 +2,45 @@ package dev.tern.store.raft.machine;
 
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
+import dev.tern.core.store.LogHistory;
 import dev.tern.core.store.LogVector;
 import dev.tern.store.raft.table.Tables;
 import java.io.IOException;
 
-/** A group's {@link LogVector}. A region that has never had a standby has no such row. */
-public final class VectorRow {
+/** A group's vector, and the history of its own log, which outlasts the vector's terms. */
+public record VectorRow(LogVector vector, LogHistory history) {
   private static final byte[] KEY = PrivateRows.key('v');
 
-  private VectorRow() {}
-
   /** It may read the disk. */
-  public static LogVector of(TableMachine machine) throws IOException {
-    return machine.read(VectorRow::read);
+  public static VectorRow of(TableMachine machine) throws IOException {
+    return machine.read(tables -> read((RegionRules) machine.rules(), tables));
+  }
+
+  static VectorRow read(RegionRules rules, Tables tables) throws IOException {
+    if (!(PrivateRows.read(KEY, tables) instanceof Input row)) {
+      return new VectorRow(LogVector.NONE, LogHistory.ORIGIN);
+    }
+    LogVector vector = LogVector.read(row).foundedWith(rules.groups());
+    return new VectorRow(vector, row.remaining() == 0 ? LogHistory.ORIGIN : LogHistory.read(row));
   }
 
   static LogVector advance(
-      int group, long index, LogVector needs, Tables tables, Tables.Writer writer)
+      RegionRules rules, long index, LogVector needs, Tables tables, Tables.Writer writer)
       throws IOException {
-    LogVector next = read(tables).afterEntry(group, index, needs);
+    VectorRow was = read(rules, tables);
+    LogVector next =
+        was.vector.afterEntry(rules.group(), index, was.history, needs.foundedWith(rules.groups()));
     if (next.term() != 0) {
-      PrivateRows.put(KEY, next.write(new Output(32)), tables, writer);
+      new VectorRow(next, was.history).write(tables, writer);
     }
     return next;
   }
 
-  private static LogVector read(Tables tables) throws IOException {
-    return PrivateRows.read(KEY, tables) instanceof Input row
-        ? LogVector.read(row)
-        : LogVector.NONE;
+  VectorRow afterColdStart(long index, long id) {
+    return new VectorRow(vector, history.afterColdStart(index, id));
+  }
+
+  void write(Tables tables, Tables.Writer writer) {
+    PrivateRows.put(KEY, history.write(vector.write(new Output(64))), tables, writer);
   }
 }

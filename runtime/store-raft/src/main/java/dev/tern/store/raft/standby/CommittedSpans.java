@@ -31,7 +31,7 @@ class CommittedSpans implements LogSpans {
   @Override
   public boolean mayHold(LogPoint point) {
     return point.position() <= end()
-        && (!(pointAt(point.position()) instanceof LogPoint own) || own.equals(point));
+        && (!(pointAt(point.position()) instanceof LogPoint own) || own.stamp() == point.stamp());
   }
 
   @Override

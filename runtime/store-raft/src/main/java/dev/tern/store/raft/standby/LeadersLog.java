@@ -1,8 +1,10 @@
 package dev.tern.store.raft.standby;
 
 import dev.tern.core.port.Loop;
+import dev.tern.core.standby.LogSpan;
 import dev.tern.core.standby.ShippedEntry;
 import dev.tern.core.standby.ShippedLog;
+import dev.tern.core.store.LogHistory;
 import dev.tern.core.store.LogVector;
 import dev.tern.store.raft.machine.StandbyEntries;
 import dev.tern.store.raft.machine.VectorRow;
@@ -36,13 +38,22 @@ final class LeadersLog extends CommittedSpans implements ShippedLog {
     return WINDOW_BYTES;
   }
 
-  /** A machine that cannot say is being closed. Until then, no plan may pass for the latest. */
   @Override
   public LogVector vector() {
+    return row().vector();
+  }
+
+  @Override
+  public @Nullable LogSpan read(long after, int maxBytes) {
+    return super.read(after, maxBytes) instanceof LogSpan span ? span.in(row().history()) : null;
+  }
+
+  /** A machine that cannot say is being closed. Until then, no plan may pass for the latest. */
+  private VectorRow row() {
     try {
       return VectorRow.of(group.machine());
     } catch (IOException e) {
-      return LogVector.startOf(Long.MAX_VALUE);
+      return new VectorRow(LogVector.startOf(Long.MAX_VALUE), LogHistory.UNKNOWN);
     }
   }
 

@@ -161,6 +161,20 @@ class StandbyRowsTest {
   }
 
   @Test
+  void aPromotionKeepsWhatDiskFormatSevenHeldUnderALaterRevision() throws IOException {
+    Source source = new Source(1);
+    fill(source, 1);
+    byte[] term1AtRevision4 = {1, 3, 0, 10, 4};
+    LogSpan span = source.grow(50, LogVector.read(new Input(term1AtRevision4)));
+    ask(new StandbyRequest.Ship(LogVector.read(new Input(new byte[] {1, 3, 0, 9, 4})), span));
+
+    assertThat(ask(new StandbyRequest.Seal()).settled()).isEqualTo(span.after());
+    ask(new StandbyRequest.TakeOver(LogVector.startOf(1, 4).raised(1, 10)));
+
+    assertThat(rowsOf(guest).equals(rowsOf(source.machine))).as("the rows are all there").isTrue();
+  }
+
+  @Test
   void aRegionsGroupAndAGuestsRefuseEachOthersEntries() {
     Output seal = new Output();
     StandbyEntries.write(new StandbyRequest.Seal(), seal);

@@ -1,0 +1,93 @@
+package dev.tern.core.store;
+
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
+import java.util.Arrays;
+
+/**
+ * The last few cold starts of a group's log, up to some position. A log that has gone back uses
+ * positions again, but only after a cold start, so this tells the two uses apart. It is immutable.
+ */
+public final class LogHistory {
+  /** It agrees with any other. Disk format 7 kept none. */
+  public static final LogHistory UNKNOWN = new LogHistory(new long[0]);
+
+  /** Of a log that has had no cold start. */
+  public static final LogHistory ORIGIN = new LogHistory(new long[1]);
+
+  /** Every commit bears these of every group, at about six bytes each. */
+  private static final int KEPT = 4;
+
+  private static final int ID_BITS = 20;
+
+  /** Rising. Each is a position, and then the last bits of the cold start's random id. */
+  private final long[] starts;
+
+  private LogHistory(long[] starts) {
+    this.starts = starts;
+  }
+
+  public LogHistory afterColdStart(long position, long id) {
+    long[] next =
+        Arrays.copyOfRange(starts, Math.max(0, starts.length + 1 - KEPT), starts.length + 1);
+    next[next.length - 1] = (position << ID_BITS) | (id & ((1 << ID_BITS) - 1));
+    return new LogHistory(next);
+  }
+
+  /** As it was at an earlier position. */
+  public LogHistory through(long position) {
+    int count = countThrough(position);
+    return count == starts.length ? this : new LogHistory(Arrays.copyOf(starts, count));
+  }
+
+  /** Whether this log certainly never had a position, which it has reached, as the other had it. */
+  public boolean lacks(long position, LogHistory other) {
+    int count = countThrough(position);
+    return count > 0
+        && other.starts.length > 0
+        && starts[count - 1] != other.starts[other.starts.length - 1];
+  }
+
+  public boolean isKnown() {
+    return starts.length > 0;
+  }
+
+  private int countThrough(long position) {
+    int count = starts.length;
+    while (count > 0 && starts[count - 1] >>> ID_BITS > position) {
+      count--;
+    }
+    return count;
+  }
+
+  public static LogHistory read(Input in) {
+    long[] starts = new long[in.readCount()];
+    for (int i = 0; i < starts.length; i++) {
+      starts[i] = in.readVarLong();
+    }
+    return new LogHistory(starts);
+  }
+
+  public Output write(Output out) {
+    out.writeVarLong(starts.length);
+    for (long start : starts) {
+      out.writeVarLong(start);
+    }
+    return out;
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof LogHistory it && Arrays.equals(starts, it.starts);
+  }
+
+  @Override
+  public int hashCode() {
+    return Arrays.hashCode(starts);
+  }
+
+  @Override
+  public String toString() {
+    return Arrays.stream(starts).map(it -> it >>> ID_BITS).boxed().toList().toString();
+  }
+}
