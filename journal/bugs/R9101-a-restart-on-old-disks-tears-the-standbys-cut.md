@@ -15,7 +15,7 @@ That wait is not reported as lag, or a group with no leader would have the stand
 
 **Cost** A region that restarts while one of its groups has no leader ships nothing of the others, so they wait for it too.
 
-**The rest** That other group does not find out if only one group has gone back, nor if its spare answers first. So each position in a vector now bears its group's last cold starts (`LogHistory`), and so does a holder's header.
+**The rest** That other group does not find out if only one group has gone back, nor if its spare answers first. So each position in a vector now bears its group's last cold starts (`LogLineage`), and so does a holder's header.
 A need is met only if the holder's log had the same last cold start at that position. A spare's tail is not added to a standby of another history.
 
 - The last cold start alone would not do. An operator restarts a region that has stopped, and the second cold start would hide the first. Four are kept.

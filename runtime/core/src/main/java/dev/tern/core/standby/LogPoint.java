@@ -2,7 +2,7 @@ package dev.tern.core.standby;
 
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
-import dev.tern.core.store.LogHistory;
+import dev.tern.core.store.LogLineage;
 
 /**
  * A place in a group's log.
@@ -10,18 +10,18 @@ import dev.tern.core.store.LogHistory;
  * @param stamp tells it from the same position of a log that has gone back and grown again
  * @param history tells that of the positions before it
  */
-public record LogPoint(long position, long stamp, LogHistory history) {
+public record LogPoint(long position, long stamp, LogLineage history) {
   public static final LogPoint START = new LogPoint(0, 0);
 
   /** Added to a stored position if a history follows. Disk format 7 has none. */
   private static final long WITH_HISTORY = 1L << 48;
 
   public LogPoint(long position, long stamp) {
-    this(position, stamp, LogHistory.UNKNOWN);
+    this(position, stamp, LogLineage.UNKNOWN);
   }
 
   /** The same place in a log with this history, which may go further. */
-  public LogPoint in(LogHistory log) {
+  public LogPoint in(LogLineage log) {
     return new LogPoint(position, stamp, log.through(position));
   }
 
@@ -30,7 +30,7 @@ public record LogPoint(long position, long stamp, LogHistory history) {
     long stamp = in.readVarLong();
     return position < WITH_HISTORY
         ? new LogPoint(position, stamp)
-        : new LogPoint(position - WITH_HISTORY, stamp, LogHistory.read(in));
+        : new LogPoint(position - WITH_HISTORY, stamp, LogLineage.read(in));
   }
 
   public Output write(Output out) {

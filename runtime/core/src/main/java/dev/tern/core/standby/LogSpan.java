@@ -2,7 +2,7 @@ package dev.tern.core.standby;
 
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
-import dev.tern.core.store.LogHistory;
+import dev.tern.core.store.LogLineage;
 import java.util.List;
 
 /**
@@ -14,7 +14,7 @@ public record LogSpan(long after, LogPoint through, List<ShippedEntry> entries) 
   }
 
   /** The same, of a log with this history, which may go further. */
-  public LogSpan in(LogHistory history) {
+  public LogSpan in(LogLineage history) {
     return new LogSpan(after, through.in(history), entries);
   }
 

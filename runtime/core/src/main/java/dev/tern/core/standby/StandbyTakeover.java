@@ -3,7 +3,7 @@ package dev.tern.core.standby;
 import dev.tern.core.directory.Standby;
 import dev.tern.core.port.Result;
 import dev.tern.core.standby.StandbyHeader.Role;
-import dev.tern.core.store.LogHistory;
+import dev.tern.core.store.LogLineage;
 import dev.tern.core.store.LogVector;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -113,7 +113,7 @@ public final class StandbyTakeover {
 
   private void addTail(int group, StandbyHeader standby, LogPoint spareEnd, Runnable next) {
     long end = standby.through().position();
-    LogHistory history = standby.through().history();
+    LogLineage history = standby.through().history();
     // A group that went back while its standby was away has fed the spare another history.
     if (end >= spareEnd.position() || spareEnd.history().lacks(end, history)) {
       ends = ends.raised(group, end, history);

@@ -9,7 +9,7 @@ import java.util.Arrays;
 
 /**
  * A vector clock over the logs of a region's store groups, under one term of its standby. A later
- * term supersedes all of an earlier one. Each position has its {@link LogHistory}. It is immutable.
+ * term supersedes all of an earlier one. Each position has its {@link LogLineage}. It is immutable.
  *
  * <p>Each group keeps one as replicated state, and {@linkplain #afterEntry advances} it with every
  * commit and fence. So the vector that answers an entry names that entry, and all that it or any
@@ -35,9 +35,9 @@ public final class LogVector {
   private final long term;
   private final long revision;
   private final long[] positions;
-  private final LogHistory[] histories;
+  private final LogLineage[] histories;
 
-  private LogVector(Form form, long term, long revision, long[] positions, LogHistory[] histories) {
+  private LogVector(Form form, long term, long revision, long[] positions, LogLineage[] histories) {
     this.form = form;
     this.term = term;
     this.revision = revision;
@@ -52,7 +52,7 @@ public final class LogVector {
   /** The vector that needs no entry, and only a revision of the standby's plan. */
   public static LogVector startOf(long term, long revision) {
     return new LogVector(
-        Form.WHOLE, term, term == 0 ? 0 : revision, new long[0], new LogHistory[0]);
+        Form.WHOLE, term, term == 0 ? 0 : revision, new long[0], new LogLineage[0]);
   }
 
   public long term() {
@@ -73,8 +73,8 @@ public final class LogVector {
     return group < positions.length ? positions[group] : 0;
   }
 
-  private LogHistory history(int group) {
-    return group < histories.length ? histories[group] : LogHistory.UNKNOWN;
+  private LogLineage history(int group) {
+    return group < histories.length ? histories[group] : LogLineage.UNKNOWN;
   }
 
   /** Whether it rests on two histories of one group. Only a later term covers it. */
@@ -95,23 +95,23 @@ public final class LogVector {
   }
 
   /** A group's vector, once it has applied an entry that bore {@code needs}. */
-  public LogVector afterEntry(int group, long position, LogHistory history, LogVector needs) {
+  public LogVector afterEntry(int group, long position, LogLineage history, LogVector needs) {
     return merge(needs).raised(group, position, history);
   }
 
   /** With a group at this position or beyond, in any history. */
   public LogVector raised(int group, long position) {
-    return raised(group, position, LogHistory.UNKNOWN);
+    return raised(group, position, LogLineage.UNKNOWN);
   }
 
   /** With a group at this position or beyond. The history may go further. */
-  public LogVector raised(int group, long position, LogHistory history) {
+  public LogVector raised(int group, long position, LogLineage history) {
     if (term == 0) {
       return this;
     }
     long[] one = new long[group + 1];
-    LogHistory[] its = new LogHistory[group + 1];
-    Arrays.fill(its, LogHistory.UNKNOWN);
+    LogLineage[] its = new LogLineage[group + 1];
+    Arrays.fill(its, LogLineage.UNKNOWN);
     one[group] = position;
     its[group] = history.through(position);
     return merge(new LogVector(Form.WHOLE, term, revision, one, its));
@@ -127,7 +127,7 @@ public final class LogVector {
     }
     int groups = Math.max(positions.length, other.positions.length);
     long[] next = new long[groups];
-    LogHistory[] theirs = new LogHistory[groups];
+    LogLineage[] theirs = new LogLineage[groups];
     boolean forks = forked() || other.forked();
     for (int group = 0; group < groups; group++) {
       boolean ahead = position(group) >= other.position(group);
@@ -175,8 +175,8 @@ public final class LogVector {
     }
     long revision = in.readVarLong();
     long[] positions = readPositions(in.readCount(), in);
-    LogHistory[] histories = new LogHistory[positions.length];
-    Arrays.setAll(histories, _ -> LogHistory.read(in));
+    LogLineage[] histories = new LogLineage[positions.length];
+    Arrays.setAll(histories, _ -> LogLineage.read(in));
     return new LogVector(
         tag == FORM_TAG ? Form.WHOLE : Form.FORKED, term, revision, positions, histories);
   }

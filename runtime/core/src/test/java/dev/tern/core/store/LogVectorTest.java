@@ -8,11 +8,11 @@ import org.junit.jupiter.api.Test;
 
 class LogVectorTest {
   private static final LogVector START = LogVector.startOf(3);
-  private static final LogVector AT_150 = START.raised(0, 150, LogHistory.ORIGIN);
+  private static final LogVector AT_150 = START.raised(0, 150, LogLineage.ORIGIN);
 
   @Test
   void aColdStartThatLostNothingCoversWhatCameBefore() {
-    LogVector later = START.raised(0, 200, LogHistory.ORIGIN.afterColdStart(151, 7));
+    LogVector later = START.raised(0, 200, LogLineage.ORIGIN.afterColdStart(151, 7));
 
     assertThat(copyOf(later).covers(copyOf(AT_150))).isTrue();
     assertThat(AT_150.merge(later)).isEqualTo(later);
@@ -20,18 +20,18 @@ class LogVectorTest {
 
   @Test
   void aPositionThatWasUsedAgainCoversNeitherWay() {
-    LogHistory back = LogHistory.ORIGIN.afterColdStart(101, 7);
+    LogLineage back = LogLineage.ORIGIN.afterColdStart(101, 7);
     LogVector regrown = START.raised(0, 300, back.afterColdStart(201, 8));
 
     assertThat(copyOf(regrown).covers(AT_150)).isFalse();
     assertThat(AT_150.covers(START.raised(0, 105, back))).isFalse();
-    assertThat(START.raised(0, 300, LogHistory.ORIGIN.afterColdStart(101, 9)).covers(regrown))
+    assertThat(START.raised(0, 300, LogLineage.ORIGIN.afterColdStart(101, 9)).covers(regrown))
         .isFalse();
   }
 
   @Test
   void onlyALaterTermCoversAMergerOfTwoHistories() {
-    LogHistory back = LogHistory.ORIGIN.afterColdStart(101, 7);
+    LogLineage back = LogLineage.ORIGIN.afterColdStart(101, 7);
     LogVector both = copyOf(AT_150.merge(START.raised(0, 105, back)).raised(0, 300, back));
 
     assertThat(START.raised(0, 400, back).covers(both)).isFalse();

@@ -11,7 +11,7 @@ import dev.tern.core.standby.Shipper;
 import dev.tern.core.standby.StandbyLink;
 import dev.tern.core.standby.StandbyReply;
 import dev.tern.core.standby.StandbyRequest;
-import dev.tern.core.store.LogHistory;
+import dev.tern.core.store.LogLineage;
 import dev.tern.core.store.LogVector;
 import dev.tern.core.store.StoredNotice;
 import java.util.ArrayList;
@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** The log of one group of a simulated store, and its leader's {@link Shipper}. */
 public final class SimGroupLog {
   /** All that goes back when the group's disks do. */
-  record Copy(long first, List<Stamped> entries, LogVector vector, LogHistory history) {}
+  record Copy(long first, List<Stamped> entries, LogVector vector, LogLineage history) {}
 
   private record Stamped(ShippedEntry entry, long stamp) {}
 
@@ -41,7 +41,7 @@ public final class SimGroupLog {
 
   private long stamp = 1;
   private LogVector vector = LogVector.NONE;
-  private LogHistory history = LogHistory.ORIGIN;
+  private LogLineage history = LogLineage.ORIGIN;
   private @Nullable Leader leader;
   private long delayNanos;
   private long fillNanos;

@@ -2,13 +2,13 @@ package dev.tern.store.raft.machine;
 
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
-import dev.tern.core.store.LogHistory;
+import dev.tern.core.store.LogLineage;
 import dev.tern.core.store.LogVector;
 import dev.tern.store.raft.table.Tables;
 import java.io.IOException;
 
 /** A group's vector, and the history of its own log, which outlasts the vector's terms. */
-public record VectorRow(LogVector vector, LogHistory history) {
+public record VectorRow(LogVector vector, LogLineage history) {
   private static final byte[] KEY = PrivateRows.key('v');
 
   /** It may read the disk. */
@@ -18,10 +18,10 @@ public record VectorRow(LogVector vector, LogHistory history) {
 
   static VectorRow read(RegionRules rules, Tables tables) throws IOException {
     if (!(PrivateRows.read(KEY, tables) instanceof Input row)) {
-      return new VectorRow(LogVector.NONE, LogHistory.ORIGIN);
+      return new VectorRow(LogVector.NONE, LogLineage.ORIGIN);
     }
     LogVector vector = LogVector.read(row).foundedWith(rules.groups());
-    return new VectorRow(vector, row.remaining() == 0 ? LogHistory.ORIGIN : LogHistory.read(row));
+    return new VectorRow(vector, row.remaining() == 0 ? LogLineage.ORIGIN : LogLineage.read(row));
   }
 
   static LogVector advance(

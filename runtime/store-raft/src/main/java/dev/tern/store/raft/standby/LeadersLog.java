@@ -4,7 +4,7 @@ import dev.tern.core.port.Loop;
 import dev.tern.core.standby.LogSpan;
 import dev.tern.core.standby.ShippedEntry;
 import dev.tern.core.standby.ShippedLog;
-import dev.tern.core.store.LogHistory;
+import dev.tern.core.store.LogLineage;
 import dev.tern.core.store.LogVector;
 import dev.tern.store.raft.machine.StandbyEntries;
 import dev.tern.store.raft.machine.VectorRow;
@@ -53,7 +53,7 @@ final class LeadersLog extends CommittedSpans implements ShippedLog {
     try {
       return VectorRow.of(group.machine());
     } catch (IOException e) {
-      return new VectorRow(LogVector.startOf(Long.MAX_VALUE), LogHistory.UNKNOWN);
+      return new VectorRow(LogVector.startOf(Long.MAX_VALUE), LogLineage.UNKNOWN);
     }
   }
 

@@ -8,12 +8,12 @@ import java.util.Arrays;
  * The last few cold starts of a group's log, up to some position. A log that has gone back uses
  * positions again, but only after a cold start, so this tells the two uses apart. It is immutable.
  */
-public final class LogHistory {
+public final class LogLineage {
   /** It agrees with any other. Disk format 7 kept none. */
-  public static final LogHistory UNKNOWN = new LogHistory(new long[0]);
+  public static final LogLineage UNKNOWN = new LogLineage(new long[0]);
 
   /** Of a log that has had no cold start. */
-  public static final LogHistory ORIGIN = new LogHistory(new long[1]);
+  public static final LogLineage ORIGIN = new LogLineage(new long[1]);
 
   /** Every commit bears these of every group, at about six bytes each. */
   private static final int KEPT = 4;
@@ -23,25 +23,25 @@ public final class LogHistory {
   /** Rising. Each is a position, and then the last bits of the cold start's random id. */
   private final long[] starts;
 
-  private LogHistory(long[] starts) {
+  private LogLineage(long[] starts) {
     this.starts = starts;
   }
 
-  public LogHistory afterColdStart(long position, long id) {
+  public LogLineage afterColdStart(long position, long id) {
     long[] next =
         Arrays.copyOfRange(starts, Math.max(0, starts.length + 1 - KEPT), starts.length + 1);
     next[next.length - 1] = (position << ID_BITS) | (id & ((1 << ID_BITS) - 1));
-    return new LogHistory(next);
+    return new LogLineage(next);
   }
 
   /** As it was at an earlier position. */
-  public LogHistory through(long position) {
+  public LogLineage through(long position) {
     int count = countThrough(position);
-    return count == starts.length ? this : new LogHistory(Arrays.copyOf(starts, count));
+    return count == starts.length ? this : new LogLineage(Arrays.copyOf(starts, count));
   }
 
   /** Whether this log certainly never had a position, which it has reached, as the other had it. */
-  public boolean lacks(long position, LogHistory other) {
+  public boolean lacks(long position, LogLineage other) {
     int count = countThrough(position);
     return count > 0
         && other.starts.length > 0
@@ -60,12 +60,12 @@ public final class LogHistory {
     return count;
   }
 
-  public static LogHistory read(Input in) {
+  public static LogLineage read(Input in) {
     long[] starts = new long[in.readCount()];
     for (int i = 0; i < starts.length; i++) {
       starts[i] = in.readVarLong();
     }
-    return new LogHistory(starts);
+    return new LogLineage(starts);
   }
 
   public Output write(Output out) {
@@ -78,7 +78,7 @@ public final class LogHistory {
 
   @Override
   public boolean equals(Object other) {
-    return other instanceof LogHistory it && Arrays.equals(starts, it.starts);
+    return other instanceof LogLineage it && Arrays.equals(starts, it.starts);
   }
 
   @Override
