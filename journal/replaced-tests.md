@@ -9,7 +9,6 @@ This page checks both for the changes from `d85df2907` to `75f54dff1`. The judge
 | --- | --- | --- |
 | `RoomAudit`'s `LeaversGo` | It was widened twice after seeds failed. The widening for rooms that move is gone, with a fix. The other stays: a silent player whose gateway dies may leave after 20 s, where the manual says 12. | A fix of [C9001](bugs/C9001-a-silent-player-leaves-late-if-his-node-dies.md), which has a marked case. Then count from the end of every visit. |
 | `DirectoryCheckClient` | A node that has run a second directory gives no names. Real hosts learn of that by a poll every 200 ms, so the seeds cannot show the race that [G161](bugs/G161-a-deposed-leaders-claims-outlived-a-cold-start.md) leaves. | Have a host ask its store before it answers a check. |
-| The seeds of `rollbacks` | A simulated store now says that no node has a replica, so commits wait for a witness. The judge is stricter for that, but no seed has a region of three real nodes, whose commits do not wait. Two cases of `OnlyRegionGoesBackTest` and half the seeds of `calls` do. | Call `putOnEveryNode()` in some seeds, with the former excuse. |
 | The seeds' job `LOOK_UP_OBJECT` | It became `LOOK_UP_SORTED`, so no seed has a result that a log cannot hold. Such a task is now stuck after a crash, which `TaskAttacksTest` shows. | A job whose judge accepts that it is listed, and demands that its work ran once. |
 
 ## The other replacements
@@ -62,14 +61,14 @@ The backup of a million actors is from [before these changes](consistent-cut.md#
 | E8003 | **no** | Handlers of a plain future are not seen. Weave them, or give the context a join of its own and have the compiler refuse `allOf` in a task. |
 | E8004 | **no** | The compiler knows the type of each call of `blocking`. It could record that, or refuse a collection that is in no record. |
 | KN5, for one region | **no** | The loss cannot be avoided, but its silence can. Its page says what each call would have to bear. |
-| D113 | **no**, in part | A value that is large or shared could be recorded by its digest, and a build that changes it refused. What a release of format 6 or 7 took over was never stored. |
+| D113 | yes | Shared values are now recorded, and large ones by their digests. What a release of format 6 or 7 took over was never stored. |
 | G60, G61, G110 | **no** | A region that rejoins at addresses that were never taken off the list has no guard. A design with no gap was built, and given up so that such a region may rejoin. Refusing the join until the list has been tidied is untried. |
 | G161 | **no** | A region that ran a second directory can answer a check before it stops, as above. |
 | A9005 | **no** | By reading, a tentative view can take an actor for absent in one second. `hasAllClaimsThrough` needs the condition that claims got. |
 | C9001 | **no** | Its page has two fixes. `c06151e8` did not have it. |
-| A stored result whose type has changed | **no** | It is [misread](counting-drops.md#results-that-old-clients-read) if its bytes happen to be a whole value of the new type. Refuse every change of an update's bare result, or store the mark with it. |
+| A stored result whose type has changed | yes | A build that could misread one [is refused](counting-drops.md#results-that-old-clients-read). `c06151e8` recorded no result, so the first build after it cannot be checked. |
 | G162 | **no** | Old disks of the directory that lack only the names of actors which died with a region give no sign, so a task can run twice. Treat every cold start after a restore as forgetful. |
-| KN10 | **no**, in part | Only the last 32 retired nodes are told, which is a chosen bound. Those that retired before disk format 8 were never recorded. |
+| KN10 | yes | Every retired node is told, now that the bound of 32 is gone. Those that retired before disk format 8 were never recorded. |
 | U4, D204, WD10, E8006 | yes | No value is lost. An actor that raced the count refuses calls until the next deploy. |
 | O909b, C3003, K7, KN4, WD11, D7, D110, D200, M8 | yes | Each has had the fix that was left. What remains is on no copy, has the bytes of a power cut, or rests on an operator's word. |
 | K18, WD12, E120, E160, E902, E1109, X10, U2009, E151, W60, X200, O40, S8, U7, K10, KN6 | yes | As at `d85df2907`. Only the verdicts at the heads of most of these pages were read again. |
