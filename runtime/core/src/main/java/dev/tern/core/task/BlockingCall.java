@@ -5,7 +5,7 @@ import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.api.spi.Target;
-import dev.tern.api.spi.TaskHooks;
+import dev.tern.api.spi.TaskHooks.KnownWork;
 import dev.tern.core.port.Loop;
 import dev.tern.core.task.WorkResults.Tag;
 import java.util.Arrays;
@@ -34,7 +34,7 @@ final class BlockingCall<T> {
   private final Loop loop;
   private final ClassLoader application;
   private final TaskFailures failures;
-  private final Callable<T> work;
+  private final KnownWork<T> work;
   private @Nullable Ending ending;
 
   BlockingCall(
@@ -47,7 +47,7 @@ final class BlockingCall<T> {
     this.loop = loop;
     this.application = application;
     this.failures = failures;
-    this.work = work;
+    this.work = KnownWork.of(work);
   }
 
   void start(Consumer<Answer> then) {
@@ -153,11 +153,7 @@ final class BlockingCall<T> {
     byte[] bytes = Objects.requireNonNull(answer.result());
     return thrownIn(bytes) instanceof Throwable thrown
         ? new Ending(null, thrown, answer)
-        : new Ending(new WorkResultReader(application).read(bytes, signature()), null, answer);
-  }
-
-  private @Nullable String signature() {
-    return work instanceof TaskHooks.TypedWork<T> it ? it.signature() : null;
+        : new Ending(new WorkResultReader(application).read(bytes, work.signature()), null, answer);
   }
 
   private @Nullable Throwable thrownIn(byte[] bytes) {

@@ -24,17 +24,13 @@ import org.jspecify.annotations.Nullable;
 record WorkResultReader(ClassLoader loader) {
   /** Throws {@link Malformed} if those classes cannot take the value as it was logged. */
   @Nullable Object read(byte[] bytes) {
-    return read(bytes, (String) null);
+    return read(bytes, Object.class.descriptorString());
   }
 
   /** The same, for a value whose type in this build has that signature. */
-  @Nullable Object read(byte[] bytes, @Nullable String signature) {
+  @Nullable Object read(byte[] bytes, String signature) {
     try {
-      return read(
-          bytes,
-          signature == null
-              ? DeclaredType.UNKNOWN
-              : DeclaredType.of(Signature.parseFrom(signature), loader));
+      return read(bytes, DeclaredType.of(Signature.parseFrom(signature), loader));
     } catch (ReflectiveOperationException
         | IllegalArgumentException
         | ClassCastException

@@ -6,6 +6,7 @@ import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Request;
 import dev.tern.api.spi.RunStopped;
+import dev.tern.api.spi.TaskHooks.KnownWork;
 import dev.tern.core.ActorId;
 import java.time.Duration;
 import java.time.Instant;
@@ -158,7 +159,7 @@ final class GuardedTask {
               : null;
       Callable<T> guarded =
           () -> BlockingRun.call(work, task, loader, BLOCKING_LIMIT_MS, BLOCKING_GRACE_MS);
-      var _ = context.blocking(guarded).whenComplete(tell);
+      var _ = context.blocking(KnownWork.of(work).through(guarded)).whenComplete(tell);
       return told;
     }
 

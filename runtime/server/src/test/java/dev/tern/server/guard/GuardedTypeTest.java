@@ -8,8 +8,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.api.TaskContext;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.RunStopped;
+import dev.tern.api.spi.TaskHooks;
+import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -112,5 +115,25 @@ class GuardedTypeTest {
       assertThat(thrown).hasMessageContaining("context.blocking");
     }
     assertThat(reached).isEmpty();
+  }
+
+  @Test
+  void guardedWorkKeepsTheTypeThatTheCompilerGaveIt() {
+    List<Object> given = new ArrayList<>();
+    TaskContext bare =
+        (TaskContext)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {TaskContext.class},
+                (_, _, arguments) -> {
+                  given.addAll(arguments == null ? List.of() : List.of(arguments));
+                  return new CompletableFuture<>();
+                });
+    TaskContext task = new GuardedTask(new ActorCode("a test", null, 60_000), 1, bare).context();
+
+    var _ = task.blocking(TaskHooks.typed(() -> "", "Ljava/lang/String;"));
+
+    assertThat(TaskHooks.KnownWork.of((Callable<?>) given.getFirst()).signature())
+        .isEqualTo("Ljava/lang/String;");
   }
 }

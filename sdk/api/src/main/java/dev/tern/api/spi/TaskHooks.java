@@ -9,8 +9,23 @@ public final class TaskHooks {
   /** The context of the task whose code is running. */
   public static final ScopedValue<Tern> RUNNING = ScopedValue.newInstance();
 
-  /** Blocking work, with the type of its result as a signature of the JVM. */
-  public record TypedWork<T>(Callable<T> work, String signature) implements Callable<T> {
+  /**
+   * Blocking work, and what is known of the place where it was written.
+   *
+   * @param site the class of its lambda
+   * @param signature the type of its result, as the JVM writes it
+   */
+  public record KnownWork<T>(Callable<T> work, Class<?> site, String signature)
+      implements Callable<T> {
+    public static <T> KnownWork<T> of(Callable<T> work) {
+      return (KnownWork<T>) typed(work, Object.class.descriptorString());
+    }
+
+    /** The same, done by way of a wrapper. */
+    public KnownWork<T> through(Callable<T> wrapper) {
+      return new KnownWork<>(wrapper, site, signature);
+    }
+
     @Override
     public T call() throws Exception {
       return work.call();
@@ -34,6 +49,6 @@ public final class TaskHooks {
 
   /** Work that is passed on keeps the type that it had where it was written. */
   public static <T> Callable<T> typed(Callable<T> work, String signature) {
-    return work instanceof TypedWork ? work : new TypedWork<>(work, signature);
+    return work instanceof KnownWork ? work : new KnownWork<>(work, work.getClass(), signature);
   }
 }
