@@ -60,6 +60,7 @@ record HostLoop(
             StoreSettings.siteTermOf(config.store().founders()),
             config.store().directory(),
             backing::identity);
+    stores.presumeFounders(config.store().founders());
     Store store = backing.storeFor(loop, stores);
     MembershipSettings place =
         new MembershipSettings(

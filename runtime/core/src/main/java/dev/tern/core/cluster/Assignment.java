@@ -2,7 +2,9 @@ package dev.tern.core.cluster;
 
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
+import dev.tern.core.Limits;
 import dev.tern.core.port.Address;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +51,14 @@ record Assignment(
 
   private @Nullable Member member(int position) {
     return position == ShardMap.NONE ? null : members.get(position);
+  }
+
+  BitSet shardsOnNodeOf(Address host) {
+    BitSet shards = new BitSet(Limits.SHARDS);
+    for (int shard = 0; shard < Limits.SHARDS; shard++) {
+      shards.set(shard, ownerAddress(shard) instanceof Address it && Member.sameProcess(it, host));
+    }
+    return shards;
   }
 
   List<Member> membersNotIn(Assignment other) {

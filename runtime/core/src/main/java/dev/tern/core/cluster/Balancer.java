@@ -2,14 +2,15 @@ package dev.tern.core.cluster;
 
 import dev.tern.core.Limits;
 import dev.tern.core.port.Address;
+import dev.tern.core.store.Store;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
-import java.util.function.IntSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -57,16 +58,16 @@ final class Balancer {
   private record Move(int shard, int to, double cost) {}
 
   private final Function<Address, HostCondition> conditions;
-  private final IntSupplier groups;
+  private final Store store;
   private final Evacuation evacuation = new Evacuation();
   private final double[] workPerS = new double[Limits.SHARDS];
   private final BitSet measured = new BitSet();
   private Map<Address, Integer> roundsOutOfBand = new HashMap<>();
   private List<Address> setAside = List.of();
 
-  Balancer(Function<Address, HostCondition> conditions, IntSupplier groups) {
+  Balancer(Function<Address, HostCondition> conditions, Store store) {
     this.conditions = conditions;
-    this.groups = groups;
+    this.store = store;
   }
 
   void observe(int shard, long latestPerS) {
@@ -81,7 +82,7 @@ final class Balancer {
   /** Finds an owner for every shard that has none. Any heir may be pressed by what it gets. */
   void place(AssignmentDraft layout, List<Address> hosts) {
     if (layout.home(0) == null) {
-      List<Address> order = zonesInTurn(hosts);
+      List<Address> order = besideReplicas(hosts);
       for (int shard = 0; shard < Limits.SHARDS; shard++) {
         layout.setHome(shard, order.get(shard * hosts.size() / Limits.SHARDS));
       }
@@ -108,20 +109,29 @@ final class Balancer {
     }
   }
 
-  /**
-   * The first node of each zone, then the second of each, and so on. A store's founders deal out
-   * their groups in that order, so a shard begins on a node that has one of its replicas.
-   */
-  private List<Address> zonesInTurn(List<Address> hosts) {
-    Map<String, Integer> dealt = new HashMap<>();
-    Map<Address, Integer> turns = new HashMap<>();
-    for (Address host : hosts.stream().sorted(Comparator.comparing(Address::toString)).toList()) {
-      turns.computeIfAbsent(
-          Member.processOf(host), _ -> dealt.merge(conditions.apply(host).zone(), 1, Integer::sum));
+  /** Orders the hosts so that each node's run of shards has a replica on it, if that can be. */
+  private List<Address> besideReplicas(List<Address> hosts) {
+    List<List<Address>> nodes =
+        new ArrayList<>(
+            hosts.stream()
+                .collect(
+                    Collectors.groupingBy(
+                        Member::processOf, LinkedHashMap::new, Collectors.toList()))
+                .values());
+    List<Address> order = new ArrayList<>();
+    while (!nodes.isEmpty()) {
+      List<Address> next = nodes.getFirst();
+      for (List<Address> loops : nodes) {
+        int middle = (2 * order.size() + loops.size()) * Limits.SHARDS / (2 * hosts.size());
+        if (store.hasReplicaOn(Store.groupOf(middle, store.groups()), loops.getFirst())) {
+          next = loops;
+          break;
+        }
+      }
+      order.addAll(next);
+      nodes.remove(next);
     }
-    return hosts.stream()
-        .sorted(Comparator.comparing(it -> turns.get(Member.processOf(it))))
-        .toList();
+    return order;
   }
 
   private HostLoads weighForHeirs(AssignmentDraft layout, List<Address> hosts) {
@@ -131,7 +141,7 @@ final class Balancer {
         estimatedWorkPerS(),
         setAside,
         conditions.andThen(HostCondition::asHeir),
-        groups.getAsInt());
+        store);
   }
 
   /** A new coordinator has not heard from the host that is lost, whose shards were not idle. */
@@ -177,8 +187,7 @@ final class Balancer {
    * list.
    */
   void improve(AssignmentDraft layout, List<Address> hosts, long nowMs) {
-    HostLoads scales =
-        new HostLoads(layout, hosts, workPerS, setAside, conditions, groups.getAsInt());
+    HostLoads scales = new HostLoads(layout, hosts, workPerS, setAside, conditions, store);
     scales.limitGains();
     setAside = scales.setAside();
     int step = Math.ceilDiv(Limits.SHARDS, hosts.size() * ROUNDS_PER_SHARE);

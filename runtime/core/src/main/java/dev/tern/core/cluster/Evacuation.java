@@ -18,7 +18,10 @@ final class Evacuation {
   /** A loop this busy makes some calls late, but far fewer than a slow machine does. */
   private static final int FULL_PERCENT = 70;
 
-  /** Up to here, a group's shards stay with its hosts. Each further group costs a loop a commit. */
+  /**
+   * Up to here, a group's shards stay with its hosts and its replicas. Each further group costs a
+   * loop a commit.
+   */
   private static final int SPILL_PERCENT = 55;
 
   /** A host's word on how busy it is may be this many rounds old. */
@@ -114,13 +117,12 @@ final class Evacuation {
 
     void moveQuiet(int shard) {
       boolean spills =
-          takers.stream()
-              .noneMatch(it -> scales.commitsWith(shard, it) && busy(it) < SPILL_PERCENT);
+          takers.stream().noneMatch(it -> scales.isNear(shard, it) && busy(it) < SPILL_PERCENT);
       move(
           shard,
           host ->
               scales.carriedPerS(host) < ceilingsPerS[host]
-                  && (spills || !scales.addsCommit(shard, host)),
+                  && (spills || scales.isEmpty(host) || scales.isNear(shard, host)),
           Comparator.comparingDouble(host -> Balancer.costOfTaking(scales, shard, host)));
     }
 

@@ -362,7 +362,6 @@ final class FailureDetector {
   HostCondition condition(Address host) {
     Entry entry = Objects.requireNonNull(entries.get(host));
     return new HostCondition(
-        entry.member.zone(),
         entry.headroom,
         entry.pressed,
         entry.busyPercent,

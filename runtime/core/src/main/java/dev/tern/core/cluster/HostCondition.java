@@ -8,7 +8,6 @@ package dev.tern.core.cluster;
  * @param usualLagMicros see {@link SlowNodes#usualLagMicros}
  */
 record HostCondition(
-    String zone,
     Headroom headroom,
     boolean pressed,
     int busyPercent,
@@ -17,6 +16,6 @@ record HostCondition(
   /** An heir may be pressed by what it gets, and one that is no longer slow is needed. */
   HostCondition asHeir() {
     SlowNodes.State now = speed == SlowNodes.State.RECOVERING ? SlowNodes.State.SOUND : speed;
-    return new HostCondition(zone, headroom, true, busyPercent, now, usualLagMicros);
+    return new HostCondition(headroom, true, busyPercent, now, usualLagMicros);
   }
 }

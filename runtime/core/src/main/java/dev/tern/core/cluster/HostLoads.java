@@ -53,7 +53,7 @@ final class HostLoads {
   private final double[] carriedPerS;
   private final double[] ceilingsPerS;
   private final boolean[] setAside;
-  private final int groups;
+  private final Store store;
 
   /** A group counts for the rest of the round in which its last shard leaves. */
   private final BitSet[] groupsHosted;
@@ -68,8 +68,8 @@ final class HostLoads {
       double[] workPerS,
       List<Address> wereSetAside,
       Function<Address, HostCondition> conditionOf,
-      int groups) {
-    this.groups = groups;
+      Store store) {
+    this.store = store;
     this.groupsHosted = hosts.stream().map(_ -> new BitSet()).toArray(BitSet[]::new);
     this.conditions = hosts.stream().map(conditionOf).toList();
     this.anySound = conditions.stream().anyMatch(it -> it.speed() == SlowNodes.State.SOUND);
@@ -229,7 +229,16 @@ final class HostLoads {
 
   /** Whether the host has a shard of this one's store group, and so commits to that already. */
   boolean commitsWith(int shard, int host) {
-    return groupsHosted[host].get(Store.groupOf(shard, groups));
+    return groupsHosted[host].get(groupOf(shard));
+  }
+
+  /** Whether the host could load the shard's actors from its own node, or commits with it. */
+  boolean isNear(int shard, int host) {
+    return commitsWith(shard, host) || store.hasReplicaOn(groupOf(shard), hosts.get(host));
+  }
+
+  private int groupOf(int shard) {
+    return Store.groupOf(shard, store.groups());
   }
 
   /** Whether the shard would cost the host a further commit in every beat. */
@@ -269,7 +278,7 @@ final class HostLoads {
     int owner = owners[shard];
     poolLoad += owner == ShardMap.NONE || !shunned(owner) ? sign * weight(shard) : 0;
     if (owner != ShardMap.NONE) {
-      groupsHosted[owner].set(Store.groupOf(shard, groups));
+      groupsHosted[owner].set(groupOf(shard));
       loads[owner] += sign * weight(shard);
       carriedPerS[owner] += sign * workPerS[shard];
       residentLoads[owner] += homes[shard] == owner ? sign * weight(shard) : 0;

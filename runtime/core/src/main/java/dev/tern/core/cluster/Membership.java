@@ -464,6 +464,7 @@ public final class Membership extends ViewRoutes implements Cluster {
       attendance.passOn(report);
       if (report.news().assignment() != null) {
         attendance.assigned();
+        parts.store().hostedHere(chart.assignment().shardsOnNodeOf(self.address()));
       }
       watchers.tell(report);
       abroad.chartChanged();

@@ -15,6 +15,8 @@ final class CommitPacer {
   /** Within one machine a fence check takes half of this, and between machines up to twice it. */
   private static final long DISTANT_NANOS = 3_000_000;
 
+  private static final int MOST_DISTANT_CHECKS = 4;
+
   /** One update holds up to three outputs: its save, its key's record and its answer. */
   private static final int OUTPUTS_OF_ONE_CALL = 4;
 
@@ -196,10 +198,12 @@ final class CommitPacer {
             && meanCheckNanos < DISTANT_NANOS * (distant ? 5 : 4);
   }
 
-  /** How long the next fence check waits. One that has missed its beat behind the last does not. */
-  long checkWaitNanos(long lastNanos) {
-    boolean overdue = distant && host.loop().nanos() - lastNanos > beatNanos() * 9 / 8;
-    return overdue ? 0 : waitNanos(lastNanos, false, 0);
+  /**
+   * How many fence checks may be in flight. Where one outlasts the beat by distance alone, a read
+   * should not wait for the last, and the next should leave with its beat's commit.
+   */
+  int mostChecks() {
+    return distant ? MOST_DISTANT_CHECKS : 1;
   }
 
   /**

@@ -4,6 +4,7 @@ import dev.tern.api.spi.Output;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Result;
 import dev.tern.core.store.Commit;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -13,8 +14,9 @@ import org.jspecify.annotations.Nullable;
  * Holds the answers of a lane that show only what is already durable. Each leaves once a fence
  * check that began after it was held has found its epoch current.
  *
- * <p>One check is in flight at a time. If it fails, or finds any epoch stale, its answers move to
- * the gate of the open commit, which retries, and ends epochs in the order of their commits.
+ * <p>One check is in flight at a time, or one for each beat if the replicas are distant. They are
+ * answered in order. If one fails, or finds any epoch stale, its answers move to the gate of the
+ * open commit, which retries, and ends epochs in the order of their commits.
  *
  * <p>A commit checks its epochs too. So answers that are due on the same beat as a commit ride on
  * it, and save the messages of a check. If it is not confirmed by the next beat, they get a check
@@ -24,8 +26,22 @@ final class ReadGate {
   /** Answers that wait for the commit which has the given gate. */
   private record Riders(OutputGate commit, List<Shard> shards, OutputGate held) {}
 
-  /** A check that the store has passed, and what follows once its witnesses have. */
-  private record Unwitnessed(WitnessWait witnesses, Runnable then) {}
+  /** A fence check on its way. */
+  private static final class Pending {
+    final long number;
+    final long sentNanos;
+    final OutputGate held;
+    final int shards;
+    @Nullable Result<int[]> result;
+    WitnessWait witnesses = WitnessWait.NONE;
+
+    Pending(long number, long sentNanos, OutputGate held, int shards) {
+      this.number = number;
+      this.sentNanos = sentNanos;
+      this.held = held;
+      this.shards = shards;
+    }
+  }
 
   private final HostContext host;
   private final int group;
@@ -39,9 +55,9 @@ final class ReadGate {
   private List<Shard> shards = new ArrayList<>();
 
   private OutputGate gate = new OutputGate();
-  private @Nullable OutputGate inFlight;
+  private final ArrayDeque<Pending> inFlight = new ArrayDeque<>(1);
   private @Nullable Riders riders;
-  private @Nullable Unwitnessed unwitnessed;
+
   private long sent;
   private long lastSentNanos;
   private Loop.@Nullable Timer timer;
@@ -70,16 +86,19 @@ final class ReadGate {
 
   /** Whether the check that {@link Shard#joinCheck} was told of is still to be answered. */
   boolean awaits(long check) {
-    return check >= (inFlight == null && riders == null ? sent : sent - 1);
+    return check
+        >= (inFlight.peek() instanceof Pending oldest
+            ? oldest.number
+            : riders == null ? sent : sent - 1);
   }
 
   boolean idle() {
-    return inFlight == null && riders == null && shards.isEmpty();
+    return inFlight.isEmpty() && riders == null && shards.isEmpty();
   }
 
-  /** For how long the check in flight has gone unanswered, or 0. */
+  /** For how long the oldest check has gone unanswered, or 0. */
   long unansweredNanos() {
-    return inFlight == null ? 0 : host.loop().nanos() - lastSentNanos;
+    return inFlight.peek() instanceof Pending oldest ? host.loop().nanos() - oldest.sentNanos : 0;
   }
 
   /**
@@ -95,7 +114,7 @@ final class ReadGate {
       timer.cancel();
       timer = null;
     }
-    if (!prompt || riders != null) {
+    if (!prompt || riders != null || !inFlight.isEmpty()) {
       send();
       return;
     }
@@ -115,19 +134,22 @@ final class ReadGate {
 
   /** Says that a {@link WitnessWait} may be over. */
   void witnessed() {
-    if (unwitnessed instanceof Unwitnessed check && check.witnesses().over()) {
-      unwitnessed = null;
-      check.then().run();
+    while (inFlight.peek() instanceof Pending oldest
+        && oldest.result != null
+        && oldest.witnesses.over()) {
+      answered(inFlight.remove(), oldest.result);
     }
   }
 
   private boolean due() {
-    return inFlight == null && (riders != null || !shards.isEmpty());
+    return inFlight.size() < cadence.mostChecks() && (riders != null || !shards.isEmpty());
   }
 
   private void schedule() {
     if (timer == null && due()) {
-      timer = host.loop().schedule(cadence.checkWaitNanos(lastSentNanos), this::beat);
+      timer =
+          host.loop()
+              .schedule(cadence.waitNanos(lastSentNanos, !inFlight.isEmpty(), 0), this::beat);
     }
   }
 
@@ -158,32 +180,29 @@ final class ReadGate {
       }
     }
     List<Shard> checked = shards;
-    OutputGate held = gate;
-    inFlight = held;
+    Pending check = new Pending(sent, host.loop().nanos(), gate, checked.size());
+    inFlight.add(check);
     startNext();
     host.stats().add(HostStats.Event.READ_CHECK);
     host.store()
         .check(
             group,
             new Commit(packed.toBytes()),
-            result -> checked(held, checked, host.standby().lease().admit(result)));
+            result -> checked(check, checked, host.standby().lease().admit(result)));
   }
 
-  private void checked(OutputGate held, List<Shard> checked, Result<int[]> result) {
+  private void checked(Pending check, List<Shard> checked, Result<int[]> result) {
+    check.result = result;
     if (result instanceof Result.Ok<int[]>(int[] stale)) {
-      WitnessWait witnesses =
-          WitnessWait.begin(host, group, checked, new long[checked.size()], stale);
-      unwitnessed = new Unwitnessed(witnesses, () -> answered(held, checked.size(), result));
-      witnessed();
-    } else {
-      answered(held, checked.size(), result);
+      check.witnesses = WitnessWait.begin(host, group, checked, new long[checked.size()], stale);
     }
+    witnessed();
   }
 
-  private void answered(OutputGate held, int checked, Result<int[]> result) {
-    cadence.checked(unansweredNanos());
-    inFlight = null;
-    cadence.answered(checked, held.size(), laneIdle.getAsBoolean());
+  private void answered(Pending check, Result<int[]> result) {
+    OutputGate held = check.held;
+    cadence.checked(host.loop().nanos() - check.sentNanos);
+    cadence.answered(check.shards, held.size(), laneIdle.getAsBoolean());
     if (result instanceof Result.Ok<int[]>(int[] stale) && stale.length == 0) {
       held.open();
     } else {

@@ -5,6 +5,7 @@ import dev.tern.api.spi.Output;
 import dev.tern.core.Limits;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Result;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -93,6 +94,12 @@ public interface Store {
   default boolean hasReplicaOn(int group, Address host) {
     return false;
   }
+
+  /**
+   * Says which shards this loop's node hosts. A group is best led where most of its shards are, so
+   * that a commit crosses the network once.
+   */
+  default void hostedHere(BitSet shards) {}
 
   /** Null if it has no logs to ship, so that its region can have no standby. */
   default @Nullable Shipping shipping() {

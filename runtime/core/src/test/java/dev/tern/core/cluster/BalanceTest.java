@@ -225,13 +225,27 @@ final class BalanceTest {
   }
 
   @Test
-  void eachGroupsShardsBeginOnOneNodeOfEachZoneAsItsReplicasDo() {
+  void eachGroupsShardsBeginOnTheNodesOfItsReplicas() {
     store.groups = 3;
-    world.zoneOf = index -> index / 3;
+    store.hasReplica = (group, node) -> node % 3 == group;
     List<Node> nodes = world.serving("a", 9, 3);
 
     for (int index = 0; index < nodes.size(); index++) {
       assertThat(nodes.get(index).hosts).flatMap(FakeHost::groups).containsOnly(index % 3);
+    }
+  }
+
+  @Test
+  void withAGroupForEachNodeEachHostsOneOfItsOwnAndTellsTheStore() {
+    store.groups = 9;
+    store.hasReplica = (group, node) -> node / 3 == group % 3;
+    List<Node> nodes = world.serving("a", 9, 3);
+
+    for (int index = 0; index < nodes.size(); index++) {
+      Node node = nodes.get(index);
+      assertThat(node.hosts).flatMap(FakeHost::groups).containsOnly(index / 3 + index % 3 * 3);
+      assertThat(store.hosted.get(node.address).stream())
+          .containsExactlyInAnyOrderElementsOf(node.shards());
     }
   }
 

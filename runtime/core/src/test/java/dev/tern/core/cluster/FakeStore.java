@@ -5,7 +5,11 @@ import dev.tern.core.port.Result;
 import dev.tern.core.store.Commit;
 import dev.tern.core.store.Store;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -19,6 +23,12 @@ final class FakeStore {
   final long[] epochs = new long[Store.SYSTEM_SHARD + 1];
   LongSupplier syncMs = () -> 2;
   Predicate<Address> unreachableFrom = _ -> false;
+
+  /** By the number of a group and of a node. */
+  BiPredicate<Integer, Integer> hasReplica = (_, _) -> false;
+
+  /** What each loop last said that its node hosts. */
+  final Map<Address, BitSet> hosted = new HashMap<>();
 
   private final World world;
   private final long[] assignments = new long[Store.SYSTEM_SHARD + 1];
@@ -102,6 +112,16 @@ final class FakeStore {
               loop.post(1, () -> done.accept(new Result.Ok<>(value)));
             });
       }
+    }
+
+    @Override
+    public boolean hasReplicaOn(int group, Address host) {
+      return hasReplica.test(group, host.port() - 7000);
+    }
+
+    @Override
+    public void hostedHere(BitSet shards) {
+      hosted.put(loop.address, shards);
     }
 
     @Override

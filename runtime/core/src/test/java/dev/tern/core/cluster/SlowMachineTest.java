@@ -142,6 +142,19 @@ final class SlowMachineTest {
     assertThat(commitStreams()).isLessThan(before);
   }
 
+  @Test
+  void orElseToTheNodesOfTheirReplicas() {
+    store.groups = 9;
+    store.hasReplica = (group, node) -> node / 3 == group % 3;
+    Node slow = serve(9, 3, _ -> 100).get(4);
+    List<Integer> had = List.copyOf(slow.shards());
+
+    slow.lag(SLOW_MICROS);
+    world.within(5500, () -> slow.shards().isEmpty() && World.serveAll(nodes));
+
+    assertThat(List.of(nodes.get(3), nodes.get(5))).flatMap(Node::shards).containsAll(had);
+  }
+
   private long commitStreams() {
     return hosts(nodes).stream().flatMap(it -> it.groups().stream()).count();
   }

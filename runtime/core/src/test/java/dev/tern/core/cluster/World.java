@@ -11,7 +11,6 @@ import java.util.PriorityQueue;
 import java.util.Random;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
-import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 
 /** Regions of fake processes in virtual time, for tests that read as scripts. */
@@ -25,7 +24,6 @@ final class World {
   /** Whether what the first sends to the second is silently lost. */
   BiPredicate<Address, Address> cut = (_, _) -> false;
 
-  IntUnaryOperator zoneOf = index -> index % 3;
   long nowMs;
 
   private final PriorityQueue<Event> events =
@@ -50,12 +48,7 @@ final class World {
 
   Node node(String region, int index, int seeds, int loopsEach) {
     Node node =
-        new Node(
-            this,
-            address(region, index),
-            "zone" + zoneOf.applyAsInt(index),
-            seeds(region, seeds),
-            loopsEach);
+        new Node(this, address(region, index), "zone" + index % 3, seeds(region, seeds), loopsEach);
     nodes.add(node);
     return node;
   }

@@ -15,6 +15,7 @@ import dev.tern.store.raft.adapter.RaftStore;
 import dev.tern.store.raft.config.StoreSettings;
 import dev.tern.store.raft.identity.StampedNetwork;
 import dev.tern.store.raft.identity.StoreIdentity;
+import dev.tern.store.raft.placement.InitialMembers;
 import dev.tern.store.raft.wire.GroupView;
 import dev.tern.store.raft.wire.StoreMessage;
 import dev.tern.store.raft.wire.StoreMessage.ToCaller;
@@ -86,6 +87,14 @@ public final class StoreAdapters {
 
   public Directory directory() {
     return directory;
+  }
+
+  /** Lets a region's first layout meet its replicas before any leader has named them. */
+  public void presumeFounders(List<StoreSettings.Node> founders) {
+    List<List<Address>> members = InitialMembers.members(founders, groups.size());
+    for (int group = 0; group < members.size(); group++) {
+      groups.get(group).presumeMembers(members.get(group));
+    }
   }
 
   /** No answer is then taken from a directory that knows fewer regions than this count. */

@@ -23,6 +23,7 @@ import dev.tern.store.raft.standby.GuestDesk;
 import dev.tern.store.raft.standby.StandbyAgent;
 import dev.tern.store.raft.wire.StoreMessage;
 import dev.tern.store.raft.wire.StoreMessage.DirectoryPlan;
+import dev.tern.store.raft.wire.StoreMessage.Hosting;
 import dev.tern.store.raft.wire.StoreMessage.Layout;
 import dev.tern.store.raft.wire.StoreMessage.Offer;
 import dev.tern.store.raft.wire.StoreMessage.Questions;
@@ -108,6 +109,7 @@ public final class StoreNode {
             case Questions questions -> service.answer(from, questions);
             case ToCaller reply -> steward.receive(reply);
             case Report report -> steward.plan(from, report);
+            case Hosting hosting -> steward.note(hosting);
             case Layout layout -> steward.follow(layout);
             case Offer offer -> steward.consider(from, offer);
             case DirectoryPlan plan -> steward.relay(plan);

@@ -48,6 +48,15 @@ public final class GroupClient {
     return finder.contacts().stream().map(ReplicaLiveness::address).toList();
   }
 
+  /** Until a leader is heard, its members are taken to be these. */
+  public void presumeMembers(List<Address> founders) {
+    finder.presumeMembers(founders);
+  }
+
+  void hostedHere(boolean mostly) {
+    finder.hostedHere(mostly);
+  }
+
   /** Whether the leader last named a member on the node that has this endpoint. */
   boolean hasMemberOn(Address endpoint) {
     return finder.members().stream()

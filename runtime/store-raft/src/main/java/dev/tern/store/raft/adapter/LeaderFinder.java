@@ -4,6 +4,7 @@ import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Network;
 import dev.tern.store.raft.wire.GroupView;
+import dev.tern.store.raft.wire.StoreMessage.Hosting;
 import dev.tern.store.raft.wire.StoreMessage.Status;
 import dev.tern.store.raft.wire.StoreMessage.Where;
 import java.util.Collection;
@@ -41,6 +42,7 @@ final class LeaderFinder {
   private List<Address> members = List.of();
   private boolean mayBeOutgrown;
   private boolean spansRegions;
+  private boolean hostedHere;
   private int nextSeed;
   private long leaderlessSinceMs;
   private long askedInRegionAtMs;
@@ -68,9 +70,18 @@ final class LeaderFinder {
     return leader;
   }
 
-  /** As the last leader named them. */
+  /** As the last leader named them, or as they were founded. */
   List<Address> members() {
     return members;
+  }
+
+  void presumeMembers(List<Address> founders) {
+    members = members.isEmpty() ? founders : members;
+  }
+
+  /** Says whether this node hosts most of the group's shards. */
+  void hostedHere(boolean mostly) {
+    hostedHere = mostly;
   }
 
   /** Whether the leader's group may be on old disks, all in one region that is not this one. */
@@ -128,7 +139,12 @@ final class LeaderFinder {
     long now = loop.millis();
     askedAllAtMs = now;
     askedInRegionAtMs = now;
-    contacts.values().forEach(contact -> contact.probe(group, now));
+    for (ReplicaLiveness contact : contacts.values()) {
+      contact.probe(group, now);
+      if (hostedHere && contact.inProcess() && members.size() > 1) {
+        contact.peer().send(new Hosting(group));
+      }
+    }
     if (leader == null || leader.suspect(now)) {
       for (int i = Math.min(SEEDS_A_ROUND, seeds.size()); i > 0; i--) {
         Address seed = seeds.get(nextSeed);

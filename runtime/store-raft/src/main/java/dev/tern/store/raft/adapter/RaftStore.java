@@ -2,6 +2,7 @@ package dev.tern.store.raft.adapter;
 
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
+import dev.tern.core.Limits;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Result;
@@ -11,6 +12,7 @@ import dev.tern.core.store.Shipping;
 import dev.tern.core.store.Store;
 import dev.tern.store.raft.machine.RegionRequests;
 import dev.tern.store.raft.wire.StoreMessage.Action;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -52,6 +54,16 @@ public final class RaftStore implements Store {
   @Override
   public boolean hasReplicaOn(int group, Address host) {
     return groups.get(group).hasMemberOn(host);
+  }
+
+  /** Two thirds, so that leadership does not go back and forth between two nodes with half each. */
+  @Override
+  public void hostedHere(BitSet shards) {
+    int[] hosted = new int[groups()];
+    shards.stream().forEach(shard -> hosted[Store.groupOf(shard, groups())]++);
+    for (int group = 0; group < hosted.length; group++) {
+      groups.get(group).hostedHere(3 * hosted[group] >= 2 * Limits.SHARDS / groups());
+    }
   }
 
   @Override

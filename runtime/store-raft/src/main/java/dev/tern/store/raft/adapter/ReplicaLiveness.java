@@ -55,6 +55,10 @@ final class ReplicaLiveness {
     return peer;
   }
 
+  boolean inProcess() {
+    return sameProcess;
+  }
+
   boolean inRegion() {
     return sameRegion;
   }

@@ -21,6 +21,7 @@ import dev.tern.store.raft.wire.PlacementPlan;
 import dev.tern.store.raft.wire.ReplicaReply;
 import dev.tern.store.raft.wire.StoreMessage.Answers;
 import dev.tern.store.raft.wire.StoreMessage.DirectoryPlan;
+import dev.tern.store.raft.wire.StoreMessage.Hosting;
 import dev.tern.store.raft.wire.StoreMessage.Layout;
 import dev.tern.store.raft.wire.StoreMessage.Offer;
 import dev.tern.store.raft.wire.StoreMessage.Question;
@@ -29,6 +30,8 @@ import dev.tern.store.raft.wire.StoreMessage.Report;
 import dev.tern.store.raft.wire.StoreMessage.ToCaller;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
@@ -43,8 +46,10 @@ import org.jspecify.annotations.Nullable;
 public final class PlacementAgent {
   private static final long ROUND_MS = 1000;
   private static final long DIRECTORY_PLAN_FRESH_MS = 3000;
+  private static final long HOSTING_FRESH_MS = 2500;
 
   private final Loop loop;
+  private final Map<Integer, Long> hostedUntilMs = new TreeMap<>();
   private final StoreSettings settings;
   private final LocalReplicas holdings;
   private final DiskWorkers workers;
@@ -117,6 +122,12 @@ public final class PlacementAgent {
     }
   }
 
+  public void note(Hosting hosting) {
+    if (holdings.get(hosting.group()) != null) {
+      hostedUntilMs.put(hosting.group(), loop.millis() + HOSTING_FRESH_MS);
+    }
+  }
+
   public void follow(Layout layout) {
     if (!layout.plans().isEmpty()) {
       followed = layout;
@@ -165,6 +176,7 @@ public final class PlacementAgent {
     if (holdings.ranSecondDirectory()) {
       holdings.keptClaims().pursue(new RaftDirectory(loop, directoryGroup));
     }
+    hostedUntilMs.values().removeIf(it -> it < loop.millis());
     StoreSettings.Node self = settings.self();
     firstGroup.tell(
         new Report(
@@ -175,6 +187,7 @@ public final class PlacementAgent {
             holdings.checkDisk().failing(),
             loop.lagMicros(),
             holdings.led(),
+            List.copyOf(hostedUntilMs.keySet()),
             followed.version()));
   }
 

@@ -21,8 +21,9 @@ import java.util.stream.Stream;
 /**
  * Plans a region's groups from its nodes' reports. It runs wherever group 0 is led. In order of
  * urgency it replaces members that are gone, draining or failing, brings groups up to three,
- * spreads each over zones, evens out replicas, and evens out leaders. Beside all that, it takes
- * leadership from slow nodes. A node receives one new replica at a time.
+ * spreads each over zones, evens out replicas, and evens out leaders. Beside all that, it has a
+ * group led by the member that hosts most of its shards, and takes leadership from slow nodes. A
+ * node receives one new replica at a time.
  */
 public final class RegionPlanner {
   private static final int OFFERED_NODES = 5;
@@ -92,6 +93,7 @@ public final class RegionPlanner {
         tidy(shortlist(usable.stream().filter(allowed.negate()).toList()));
       }
       steadyPlans().forEach(this::relieveSlowLeader);
+      steadyPlans().forEach(this::followHosts);
     }
     return List.of(plans);
   }
@@ -181,6 +183,20 @@ public final class RegionPlanner {
     }
   }
 
+  private void followHosts(PlacementPlan plan) {
+    hostOf(plan)
+        .filter(node -> !node.equals(plan.view().leader()) && !roster.cold(node))
+        .ifPresent(
+            node ->
+                plans[plan.group()] = new PlacementPlan(plan.view(), true, plan.wanted(), node));
+  }
+
+  private Optional<Address> hostOf(PlacementPlan plan) {
+    return plan.view().members().stream()
+        .filter(it -> roster.shouldLead(it, plan.group()))
+        .findFirst();
+  }
+
   private void spreadLeaders() {
     Map<Address, Integer> led = new HashMap<>();
     steadyPlans().forEach(plan -> led.merge(plan.view().leader(), 1, Integer::sum));
@@ -193,6 +209,7 @@ public final class RegionPlanner {
               .min(fewestLed)
               .orElse(null);
       if (idlest != null
+          && hostOf(plan).isEmpty()
           && led.getOrDefault(idlest, 0) + 1 < led.getOrDefault(plan.view().leader(), 0)) {
         plans[plan.group()] = new PlacementPlan(plan.view(), true, plan.wanted(), idlest);
         return;

@@ -68,6 +68,14 @@ final class StoreNodes {
     return nodes.get(node) instanceof Heard heard && nowMs < heard.coldUntilMs();
   }
 
+  /** Whether it hosts most of a group's shards, and is fit to lead them. */
+  boolean shouldLead(Address node, int group) {
+    return nodes.get(node) instanceof Heard heard
+        && heard.report().hosted().contains(group)
+        && usable(node)
+        && sound(node);
+  }
+
   boolean slow(Address node) {
     return speeds.state(node) == SlowNodes.State.SLOW;
   }

@@ -40,6 +40,7 @@ public sealed interface StoreMessage extends Message {
               in.readBoolean(),
               in.readVarInt(),
               in.readList(GroupView::read),
+              in.readList(Input::readVarInt),
               in.readLong());
       case Layout.TAG -> new Layout(in.readLong(), in.readList(PlacementPlan::read));
       case Offer.TAG ->
@@ -49,6 +50,7 @@ public sealed interface StoreMessage extends Message {
               in.readList(Address::read),
               in.readList(Address::read),
               in.readVarLong());
+      case Hosting.TAG -> new Hosting(in.readVarInt());
       case DirectoryPlan.TAG -> new DirectoryPlan(PlacementPlan.read(in));
       default -> throw new Malformed("no store message is numbered " + tag);
     };
@@ -161,6 +163,7 @@ public sealed interface StoreMessage extends Message {
    * A store node's heartbeat, to the leader of its region's group 0.
    *
    * @param led the groups that it leads
+   * @param hosted the groups that are in use, and most of whose shards it hosts
    * @param layoutVersion of the last {@link Layout} that it got
    */
   record Report(
@@ -171,6 +174,7 @@ public sealed interface StoreMessage extends Message {
       boolean diskFailing,
       int lagMicros,
       List<GroupView> led,
+      List<Integer> hosted,
       long layoutVersion)
       implements StoreMessage {
     static final int TAG = 6;
@@ -179,7 +183,8 @@ public sealed interface StoreMessage extends Message {
     public void write(Output out) {
       node.write(out.writeByte(TAG));
       out.writeString(zone).writeBoolean(ready).writeBoolean(draining).writeBoolean(diskFailing);
-      out.writeVarLong(lagMicros).writeList(led, GroupView::write).writeLong(layoutVersion);
+      out.writeVarLong(lagMicros).writeList(led, GroupView::write);
+      out.writeList(hosted, (group, it) -> it.writeVarLong(group)).writeLong(layoutVersion);
     }
   }
 
@@ -217,6 +222,18 @@ public sealed interface StoreMessage extends Message {
           .writeList(unwanted, Address::write)
           .writeList(slow, Address::write)
           .writeVarLong(spreadIndex);
+    }
+  }
+
+  /**
+   * From a host to its own node, each second in which it uses a group that is mostly hosted there.
+   */
+  record Hosting(int group) implements StoreMessage {
+    static final int TAG = 20;
+
+    @Override
+    public void write(Output out) {
+      out.writeByte(TAG).writeVarLong(group);
     }
   }
 

@@ -10,6 +10,7 @@ import dev.tern.store.raft.wire.GroupView;
 import dev.tern.store.raft.wire.PlacementPlan;
 import dev.tern.store.raft.wire.StoreMessage.Report;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -31,6 +32,7 @@ class RegionPlannerTest {
   private final Set<Address> unlisted = new HashSet<>();
   private final Set<Address> slow = new HashSet<>();
   private List<PlacementPlan> lastPlans = List.of();
+  private final Map<Node, List<Integer>> hosted = new HashMap<>();
   private RegionPlanner planner;
   private long nowMs;
   private int moves;
@@ -223,6 +225,34 @@ class RegionPlannerTest {
     }
   }
 
+  @Test
+  void aGroupIsLedWhereItIsHostedThoughThatIsUneven() {
+    found(3, 3);
+    Node host = live.getLast();
+    hosted.put(host, List.of(0, 1, 2));
+
+    runSeconds(10);
+    List<GroupView> settled = List.copyOf(groups);
+    runSeconds(1);
+
+    assertThat(settled).extracting(GroupView::leader).containsOnly(host.address());
+    assertThat(lastPlans).allMatch(it -> it.successor() == null);
+  }
+
+  @Test
+  void butNotWhileThatNodeIsSlow() {
+    found(3, 1);
+    Node host = live.getLast();
+    hosted.put(host, List.of(0));
+    runSeconds(10);
+
+    slow.add(host.address());
+    runSeconds(5);
+
+    assertThat(groups.getFirst().leader()).isNotEqualTo(host.address());
+    assertThat(lastPlans).allMatch(it -> it.successor() == null);
+  }
+
   private void found(int nodes, int count) {
     IntStream.range(0, nodes).mapToObj(RegionPlannerTest::node).forEach(live::add);
     InitialMembers.members(live, count)
@@ -246,6 +276,7 @@ class RegionPlannerTest {
                 failing.contains(node),
                 slow.contains(node.address()) ? 20_000 : 200,
                 led,
+                hosted.getOrDefault(node, List.of()),
                 0),
             nowMs);
       }

@@ -1,0 +1,32 @@
+package dev.tern.simulator.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.core.Limits;
+import java.util.BitSet;
+import org.junit.jupiter.api.Test;
+
+/** The script also checks that no write is lost. */
+final class LeaderBesideHostsTest {
+  @Test
+  void leadershipFollowsMostOfAGroupsShards() {
+    ScriptedStore.play(
+        (cluster, _) -> {
+          for (StoreMachine host : ScriptedStore.leaderFirst(cluster).reversed()) {
+            host(host, Limits.SHARDS / 2);
+            cluster.world.runForMs(8000);
+            assertThat(ScriptedStore.leads(host)).isFalse();
+
+            host(host, Limits.SHARDS * 3 / 4);
+            assertThat(cluster.world.runUntil(() -> ScriptedStore.leads(host), 8000)).isTrue();
+            host(host, 0);
+          }
+        });
+  }
+
+  private static void host(StoreMachine machine, int count) {
+    BitSet shards = new BitSet();
+    shards.set(0, count);
+    machine.askAdapters(it -> it.store().hostedHere(shards));
+  }
+}
