@@ -142,6 +142,26 @@ final class ReadGateTest {
   }
 
   @Test
+  void aQueryThenWaitsForNoEarlierCheckToLeaveButIsAnsweredInOrder() {
+    scenario.west.store().slowDown(8);
+    commitsUnderLoad(200);
+    checksInTurn(4);
+    withholding = true;
+    List<Answer> first = begin(Requests.look("a"));
+    List<Answer> second = begin(Requests.look("a"));
+    assertThat(withheldChecks).hasSize(2);
+
+    withheldChecks.getLast().accept(new Result.Ok<>(new int[0]));
+    scenario.world.runForMs(10);
+    assertThat(second).isEmpty();
+
+    withheldChecks.getFirst().accept(new Result.Ok<>(new int[0]));
+    scenario.world.runForMs(10);
+    assertThat(first).hasExactlyElementsOfTypes(Answer.Confirmed.class);
+    assertThat(second).hasExactlyElementsOfTypes(Answer.Confirmed.class);
+  }
+
+  @Test
   void queriesRideOnTheCommitsOfTheirBeat() {
     queriesUnderLoad(10);
     checks = 0;
