@@ -117,7 +117,7 @@ namespace Tern
             bool isQuery = method.Kind == MethodKind.Query;
             bool isUpdate = method.Kind == MethodKind.Update;
             bool exact = isQuery ? _view != ActorView.Tentative : isUpdate && _idempotencyKey == null;
-            CallKey? key = isQuery ? null : new CallKey(_session, _name, _idempotencyKey, mayBeNumbered: isUpdate);
+            CallKey? key = isQuery ? null : new CallKey(_session, _name, _idempotencyKey, mayBeNumbered: isUpdate, mayBePooled: _multi);
             VersionFloor? floor = _multi ? new VersionFloor(_session.Versions, _name, exact) : null;
             return _session.Start(new Call(_session, WriteCall, key, floor) { IsQuery = isQuery });
 

@@ -53,5 +53,8 @@ namespace Tern
 
         /// <summary>Differs each time that a region of this name joins the cluster.</summary>
         public long RegionId { get; }
+
+        /// <summary>The name of its pool of updates, if it has one.</summary>
+        internal string? Pool { get; set; }
     }
 }

@@ -112,6 +112,8 @@ export class Connection {
   current?: Endpoint;
   /** Whether that node knows numbered keys. */
   numbers = false;
+  /** The name of the node's pool of updates, if it has one. */
+  pool?: string;
   /** Whether that node is stopping, so that new calls should wait for the next. */
   stopping = false;
 
@@ -255,6 +257,7 @@ export class Connection {
       this.region = reply.region;
       this.current = { node, region: reply.region, regionId: reply.regionId };
       this.numbers = (reply.protocol ?? 1) >= 2;
+      this.pool = reply.pool;
       this.renewInTime(reply);
       this.events.opened(this.current);
     } else if (reply.status === "invalid") {

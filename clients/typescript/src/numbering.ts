@@ -4,10 +4,18 @@ const MOST_ACTORS = 4096;
 /** A single-instance actor refuses a player's number that is so far above its floor. */
 const MOST_ABOVE_FLOOR = 512;
 
+/** What a key says of the node that it is first sent to. */
+export interface KeyTarget {
+  regionId: number;
+  /** Absent if the node pools no updates. */
+  pool?: string;
+  timeMs?: number;
+}
+
 /** One update's place among its client's updates of one actor. */
 export interface Numbered {
-  /** Its idempotency key, for the region that is to take it. */
-  key(regionId: number): string;
+  /** Its idempotency key, for the node that is to take it. It stays the same while the node does. */
+  key(target: KeyTarget): string;
   end(inDoubt: boolean): void;
 }
 
@@ -21,6 +29,7 @@ interface Counter {
 /**
  * Numbers updates, so that an actor keeps one record for this client and not one for each update.
  * Each key also tells the floor, below which the actor may forget this stream's outcomes.
+ * That of a multi-instance actor names a page of the node's pool too, so that a crowded one need keep no record at all.
  */
 export class Numbering {
   /** By actor, least recently used first. */
@@ -36,8 +45,16 @@ export class Numbering {
     const number = counter.next++;
     counter.open.add(number);
     this.highest = Math.max(this.highest, number);
+    let named: string | undefined;
+    let page = "";
     return {
-      key: (regionId) => `tern#${regionId}.${counter.stream}.${number}.${floor}`,
+      key: ({ regionId, pool, timeMs }) => {
+        if (multi && pool !== named) {
+          named = pool;
+          page = pool === undefined || timeMs === undefined ? "" : `.${pool}.${Math.floor(timeMs / 1000)}`;
+        }
+        return `tern#${regionId}.${counter.stream}.${number}.${floor}${page}`;
+      },
       end: (inDoubt) => (inDoubt ? this.retire(actor, counter) : counter.open.delete(number)),
     };
   }

@@ -25,6 +25,7 @@ export interface Reply {
   mark?: string;
   region?: string;
   regionId?: number;
+  pool?: string;
   /** The time by which the region dates calls. A greeting and a ping are told it. */
   timeMs?: number;
   key?: string;

@@ -18,6 +18,7 @@ namespace Tern.Wire
         private readonly string _actor;
         private readonly bool _given;
         private readonly bool _mayBeNumbered;
+        private readonly bool _mayBePooled;
         private readonly Moment _made;
 
         /// <summary>When the first attempt left that may have been applied.</summary>
@@ -26,10 +27,11 @@ namespace Tern.Wire
         private long? _firstUseMs;
         private KeyStream? _stream;
         private long _number;
-        private long _regionId;
+        private (long RegionId, string? Pool) _target;
 
-        public CallKey(Session session, string actor, string? given, bool mayBeNumbered)
+        public CallKey(Session session, string actor, string? given, bool mayBeNumbered, bool mayBePooled)
         {
+            _mayBePooled = mayBePooled;
             (_session, _actor, _given, _mayBeNumbered, Text) = (session, actor, given != null, mayBeNumbered, given);
             _made = _sent = new Moment(session.Platform);
         }
@@ -60,7 +62,7 @@ namespace Tern.Wire
             else if (!doubtful)
             {
                 (_sent, _dateMs, _firstUseMs) = (new Moment(_session.Platform), nowMs, nowMs);
-                Make(node.RegionId);
+                Make(node, nowMs);
                 if (_stream != null)
                 {
                     more.Name("fresh").WriteRaw("true");
@@ -87,15 +89,18 @@ namespace Tern.Wire
             }
         }
 
-        private void Make(long regionId)
+        private void Make(ConnectedNode node, long? nowMs)
         {
             if (Text == null && _mayBeNumbered && _session.Connection.TakesNumberedKeys && _session.Streams.Of(_actor) is { IsFull: false } stream)
             {
                 (_stream, _number) = (stream, stream.Begin());
             }
-            if (_stream != null && regionId != _regionId)
+            (long, string?) target = (node.RegionId, _mayBePooled && nowMs != null ? node.Pool : null);
+            if (_stream != null && target != _target)
             {
-                (Text, _regionId) = (_stream.KeyOf(_number, regionId), regionId);
+                _target = target;
+                string page = _target.Pool == null ? "" : FormattableString.Invariant($".{_target.Pool}.{nowMs / 1000}");
+                Text = _stream.KeyOf(_number, node.RegionId) + page;
             }
             Text ??= Guid.NewGuid().ToString("N");
         }

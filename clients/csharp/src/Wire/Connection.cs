@@ -195,7 +195,7 @@ namespace Tern.Wire
             else
             {
                 (_region, _trouble, TakesNumberedKeys) = (reply.Region, null, reply.Protocol >= 2);
-                Current = new ConnectedNode(_options.Nodes[_turn], reply.Region, reply.RegionId);
+                Current = new ConnectedNode(_options.Nodes[_turn], reply.Region, reply.RegionId) { Pool = reply.Pool };
                 ExpectLife();
                 _listener.Connected(Current);
             }

@@ -46,6 +46,7 @@ namespace Tern.Wire
         public string? Mark { get; private set; }
         public string? Region { get; private set; }
         public long RegionId { get; private set; }
+        public string? Pool { get; private set; }
         public long Protocol { get; private set; }
         public long? TimeMs { get; private set; }
         public long? ExpiresInMs { get; private set; }
@@ -111,6 +112,7 @@ namespace Tern.Wire
                 case "seen": Seen = json.ReadString(); break;
                 case "region": Region = json.ReadString(); break;
                 case "regionId": RegionId = json.ReadInt64(); break;
+                case "pool": Pool = json.ReadString(); break;
                 case "protocol": Protocol = json.ReadInt64(); break;
                 case "timeMs": TimeMs = json.ReadInt64(); break;
                 case "expiresInMs": ExpiresInMs = json.ReadInt64(); break;

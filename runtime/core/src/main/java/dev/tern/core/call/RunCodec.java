@@ -1,5 +1,6 @@
 package dev.tern.core.call;
 
+import dev.tern.core.Pooling;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
@@ -22,6 +23,9 @@ final class RunCodec {
   private static final int FOLLOWS = 1;
   private static final int FOLLOWS_WITH_METHOD = 2;
 
+  /** The next of a pool, which is another socket's. */
+  private static final int FOLLOWS_IN_POOL = 3;
+
   /** More than any run has. Three bytes make a reply, which takes a hundred once it is read. */
   private static final int MOST_REPLIES = 16 * Run.MOST_CALLS;
 
@@ -36,6 +40,8 @@ final class RunCodec {
           && call.position() instanceof StreamPosition position
           && position.stream() == before.stream()
           && position.mayOvertake()
+          && call.pooling() == null
+          && call.caller().equals(last.caller())
           && follows(call, last)) {
         if (call.method() == last.method() && call.resultMark() == last.resultMark()) {
           out.writeByte(FOLLOWS);
@@ -47,6 +53,15 @@ final class RunCodec {
         out.writeVarLong(position.serial() - before.serial());
         out.writeVarLong(call.ticket() - last.ticket()).writeBytes(call.arguments());
         out.writeVarLong(call.bornMs() - last.bornMs());
+      } else if (last != null
+          && call.pooling() instanceof Pooling.Key key
+          && call.position() instanceof StreamPosition position
+          && call.method() == last.method()
+          && call.resultMark() == last.resultMark()
+          && follows(call, last)) {
+        out.writeByte(FOLLOWS_IN_POOL).writeVarLong(call.ticket() - last.ticket());
+        position.write(out.writeBytes(call.arguments()));
+        key.write(out.writeString(call.caller()).writeVarLong(call.bornMs()));
       } else {
         call.writeFields(out.writeByte(WHOLE));
       }
@@ -66,7 +81,6 @@ final class RunCodec {
         && call.trace() == null
         && call.repeated() == last.repeated()
         && call.era() == last.era()
-        && call.caller().equals(last.caller())
         && mayBeFollowed(last);
   }
 
@@ -96,12 +110,14 @@ final class RunCodec {
   }
 
   private static Call readFollower(@Nullable Call last, int form, Input in) {
-    if (form > FOLLOWS_WITH_METHOD
-        || last == null
-        || last.id().named()
-        || !mayBeFollowed(last)
-        || !(last.position() instanceof StreamPosition before)) {
+    if (form > FOLLOWS_IN_POOL || last == null || last.id().named() || !mayBeFollowed(last)) {
       throw new Malformed("a call of a run has nothing to follow on from");
+    }
+    if (form == FOLLOWS_IN_POOL) {
+      return readPooled(last, in);
+    }
+    if (!(last.position() instanceof StreamPosition before)) {
+      throw new Malformed("a call of a run has no position to follow on from");
     }
     int method = form == FOLLOWS ? last.method() : in.readInt();
     int resultMark = form == FOLLOWS ? last.resultMark() : in.readVarInt();
@@ -126,7 +142,30 @@ final class RunCodec {
         last.era(),
         last.caller(),
         last.bornMs() + in.readVarLong(),
-        resultMark);
+        resultMark,
+        null);
+  }
+
+  private static Call readPooled(Call last, Input in) {
+    return new Call(
+        last.ticket() + in.readVarLong(),
+        last.actor(),
+        last.method(),
+        CallId.numbered(last.id().client(), last.id().sequence() + 1),
+        last.floor(),
+        last.view(),
+        last.ifVersion(),
+        last.moveHere(),
+        in.readBytes(),
+        null,
+        last.region(),
+        StreamPosition.read(in),
+        last.repeated(),
+        last.era(),
+        in.readString(),
+        in.readVarLong(),
+        last.resultMark(),
+        Pooling.Key.read(in));
   }
 
   static void writeReplies(List<Reply> replies, Output out) {

@@ -21,6 +21,11 @@ public record StreamPosition(long stream, long serial, boolean mayOvertake) {
     return new StreamPosition(other, serial, mayOvertake);
   }
 
+  /** The same place, for an update that is known to pass no earlier one. */
+  public StreamPosition passingNone() {
+    return new StreamPosition(stream, serial, false);
+  }
+
   public static StreamPosition read(Input in) {
     StreamPosition position = new StreamPosition(in.readLong(), in.readVarLong(), in.readBoolean());
     if (position.serial < OVERTAKEN) {

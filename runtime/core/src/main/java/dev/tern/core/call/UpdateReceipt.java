@@ -1,5 +1,8 @@
 package dev.tern.core.call;
 
+import dev.tern.core.NumberedKey;
+import org.jspecify.annotations.Nullable;
+import dev.tern.core.Pooling;
 import dev.tern.api.Receipt;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
@@ -14,8 +17,9 @@ import java.util.zip.CRC32C;
  * A receipt: the id of a tentative update, and where and when a copy accepted it.
  *
  * @param issuedAtS on the shard's clock; tells an update that was lost from one long forgotten
+ * @param page null unless the id is of a key that may have been pooled
  */
-public record UpdateReceipt(int region, ActorId actor, int method, CallId id, long issuedAtS)
+public record UpdateReceipt(int region, ActorId actor, int method, CallId id, long issuedAtS, Pooling.@Nullable Page page)
     implements Receipt {
   /** What a host says of a receipt that it cannot decide. Applications are told it as a doubt. */
   public static final Answer.Invalid EXPIRED =
@@ -26,9 +30,16 @@ public record UpdateReceipt(int region, ActorId actor, int method, CallId id, lo
   /** In place of a time of issue. No shard's clock gets so far. */
   private static final long OF_REPEAT = 1L << 40;
 
+  /** Likewise. A page follows, and then the time. */
+  private static final long WITH_PAGE = OF_REPEAT + 1;
+
+  public UpdateReceipt(int region, ActorId actor, int method, CallId id, long issuedAtS) {
+    this(region, actor, method, id, issuedAtS, null);
+  }
+
   /** What stands for the repeat of a numbered key, which may never have had a receipt. */
-  public static UpdateReceipt ofRepeat(int region, ActorId actor, int method, CallId id) {
-    return new UpdateReceipt(region, actor, method, id, OF_REPEAT);
+  public static UpdateReceipt ofRepeat(ActorId actor, int method, NumberedKey key) {
+    return new UpdateReceipt(key.region(), actor, method, key.id(), OF_REPEAT, key.page());
   }
 
   public boolean isOfRepeat() {
@@ -61,12 +72,21 @@ public record UpdateReceipt(int region, ActorId actor, int method, CallId id, lo
   }
 
   public UpdateReceipt withId(CallId other) {
-    return new UpdateReceipt(region, actor, method, other, issuedAtS);
+    return new UpdateReceipt(region, actor, method, other, issuedAtS, page);
+  }
+
+  public UpdateReceipt inPage(Pooling.@Nullable Page other) {
+    return new UpdateReceipt(region, actor, method, id, issuedAtS, other);
   }
 
   public static UpdateReceipt read(Input in) {
-    return new UpdateReceipt(
-        in.readVarInt(), ActorId.read(in), in.readInt(), CallId.read(in), in.readVarLong());
+    int region = in.readVarInt();
+    ActorId actor = ActorId.read(in);
+    int method = in.readInt();
+    CallId id = CallId.read(in);
+    long issuedAtS = in.readVarLong();
+    Pooling.Page page = issuedAtS == WITH_PAGE ? Pooling.Page.read(in) : null;
+    return new UpdateReceipt(region, actor, method, id, page == null ? issuedAtS : in.readVarLong(), page);
   }
 
   public void write(Output out) {
@@ -74,6 +94,9 @@ public record UpdateReceipt(int region, ActorId actor, int method, CallId id, lo
     actor.write(out);
     out.writeInt(method);
     id.write(out);
+    if (page != null) {
+      page.write(out.writeVarLong(WITH_PAGE));
+    }
     out.writeVarLong(issuedAtS);
   }
 }

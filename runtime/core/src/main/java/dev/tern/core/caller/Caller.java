@@ -1,5 +1,6 @@
 package dev.tern.core.caller;
 
+import dev.tern.core.Pooling;
 import dev.tern.api.Instances;
 import dev.tern.api.Tern;
 import dev.tern.api.spi.ActorMethod;
@@ -43,6 +44,7 @@ public final class Caller implements Tern {
   private final CallerSettings settings;
   private final RequestTracker courier;
   private final NumberedUpdates numbered;
+  private final PooledUpdates pooled;
   private final WatchedUpdates watched;
   private final ClientWatches watches;
   private final UpdateStream ownStream;
@@ -65,7 +67,14 @@ public final class Caller implements Tern {
     this.settings = settings;
     this.courier = new RequestTracker(loop, network, routes, settings, forActors);
     this.watched = new WatchedUpdates(loop, routes, courier, settings.deadlineMs());
-    this.numbered = new NumberedUpdates(loop, routes, courier, watched, settings.maxTentative());
+    this.numbered = numbering(loop.random().nextLong(), 0);
+    this.pooled =
+        new PooledUpdates(
+            loop,
+            routes,
+            numbering(~numbered.client(), Pooling.BELOW_NUMBERS),
+            watched,
+            (request, key, place, then) -> callAs(request, key, false, place, Interest.BOTH, then));
     this.ownStream = new UpdateStream(loop, numbered.client(), false);
     this.watches =
         new ClientWatches(
@@ -76,9 +85,25 @@ public final class Caller implements Tern {
         address -> {
           courier.disconnected(address);
           numbered.disconnected(address);
+          pooled.numbers.disconnected(address);
           watched.disconnected(address);
           watches.disconnected(address);
         });
+  }
+
+  private NumberedUpdates numbering(long client, long below) {
+    return new NumberedUpdates(
+        loop, routes, courier, watched, settings.maxTentative(), client, below);
+  }
+
+  /** What a key must name, for this caller to {@linkplain Pooling pool} its update. */
+  public long pool() {
+    return pooled.numbers.client();
+  }
+
+  /** Pools from so many players of one actor on. The simulator has far fewer than a gateway. */
+  public void poolFrom(int players) {
+    pooled.crowds.beginAt(players);
   }
 
   /** Updates of multi-instance actors that are made this way keep their order. */
@@ -161,7 +186,13 @@ public final class Caller implements Tern {
       UpdateStream stream,
       Consumer<Answer> listener) {
     Place place = mayBeTentative(request) ? new Place(stream, stream.positionOf(request)) : null;
-    callAs(request, key, fresh, place, Interest.BOTH, observing(request, stream, listener));
+    Consumer<Answer> observed = observing(request, stream, listener);
+    ActorId actor = place != null && fresh && key.page() != null ? actorOf(request) : null;
+    if (place == null || actor == null || !pooled.suits(actor, key)) {
+      callAs(request, key, fresh, place, Interest.BOTH, observed);
+    } else if (admits(actor, request, observed)) {
+      open(pooled.number(actor, request, key, place, settings.maxTentative(), observed), observed);
+    }
   }
 
   /** Calls under an id given from outside, such as one derived from a task's, in no order. */
@@ -307,6 +338,8 @@ public final class Caller implements Tern {
       }
       case CallMessage.Verdict verdict when numbered.issued(verdict.id()) ->
           numbered.receive(verdict);
+      case CallMessage.Verdicts it when pooled.numbers.issued(it.run().first()) ->
+          pooled.numbers.receive(it);
       case CallMessage.Verdict verdict -> watched.receive(verdict);
       case CallMessage.Verdicts it when numbered.issued(it.run().first()) -> numbered.receive(it);
       case CallMessage.Verdicts it ->
@@ -325,7 +358,7 @@ public final class Caller implements Tern {
 
   /** About how many updates await their verdict. */
   public int tentative() {
-    return numbered.tentative() + watched.count();
+    return numbered.tentative() + pooled.numbers.tentative() + watched.count();
   }
 
   /** Ends all that is open, as refused or in doubt, and refuses whatever comes later. */
@@ -335,6 +368,7 @@ public final class Caller implements Tern {
     Answer unknown =
         new Answer.InDoubt("the caller closed before the verdict came; inquire with the receipt");
     numbered.abandonAll(unknown);
+    pooled.numbers.abandonAll(unknown);
     watched.abandonAll(unknown);
     watches.endAll(CLOSED);
   }
@@ -355,9 +389,16 @@ public final class Caller implements Tern {
 
   private void callNumbered(Request request, @Nullable Place place, Consumer<Answer> listener) {
     ActorId actor = actorOf(request);
-    if (admits(actor, request, listener)
-        && !numbered.submit(actor, request, place, settings.maxTentative(), listener)) {
+    if (admits(actor, request, listener)) {
+      open(numbered.number(actor, request, place, settings.maxTentative(), listener), listener);
+    }
+  }
+
+  private void open(@Nullable PendingCall numberedCall, Consumer<Answer> listener) {
+    if (numberedCall == null) {
       decline(listener, TOO_MANY);
+    } else {
+      courier.open(numberedCall);
     }
   }
 
@@ -387,6 +428,7 @@ public final class Caller implements Tern {
         instanceof PendingCall call) {
       call.key = key;
       call.calledBefore = !fresh;
+      call.pooling = fresh || !mayBeTentative(request) ? null : key.page();
       courier.open(call);
     }
   }
@@ -444,6 +486,7 @@ public final class Caller implements Tern {
   private void routesChanged() {
     courier.routesChanged();
     numbered.routesChanged();
+    pooled.numbers.routesChanged();
     watched.routesChanged();
     watches.routesChanged();
   }

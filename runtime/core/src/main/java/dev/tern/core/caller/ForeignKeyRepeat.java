@@ -39,7 +39,7 @@ final class ForeignKeyRepeat {
       Consumer<Answer> listener) {
     long bornMs = request.bornMs() != 0 ? request.bornMs() : dateMs.getAsLong();
     return new PendingReceiptLookup(
-        UpdateReceipt.ofRepeat(key.region(), actor, request.method().id(), key.id()),
+        UpdateReceipt.ofRepeat(actor, request.method().id(), key),
         answer -> {
           long nowMs = dateMs.getAsLong();
           listener.accept(

@@ -74,15 +74,19 @@ final class NumberedUpdates {
   /** Once set, updates end without their verdicts, which a floor must not claim to have taken. */
   private boolean abandoned;
 
-  /** Updates that an earlier incarnation of the region accepted are passed to {@code watched}. */
+  /**
+   * @param watched is given the updates that an earlier incarnation of the region accepted
+   * @param below all its numbers lie above this
+   */
   NumberedUpdates(
-      Loop loop, Routes routes, RequestTracker courier, WatchedUpdates watched, int maxTentative) {
+      Loop loop, Routes routes, RequestTracker courier, WatchedUpdates watched, int maxTentative, long client, long below) {
+    this.highestIssued = below;
     this.watched = watched;
     this.floorEveryVerdicts = Math.ceilDiv(maxTentative, FLOORS_A_FULL_WINDOW);
     this.loop = loop;
     this.routes = routes;
     this.courier = courier;
-    this.client = loop.random().nextLong();
+    this.client = client;
   }
 
   long client() {
@@ -98,9 +102,10 @@ final class NumberedUpdates {
   }
 
   /**
-   * Starts an update, unless {@code maxSpan} have been started since the actor's oldest open one.
+   * Numbers an update, which the caller must open. Null if {@code maxSpan} have been numbered since
+   * the actor's oldest open one.
    */
-  boolean submit(
+  @Nullable PendingCall number(
       ActorId actor,
       Request request,
       SendOrder.@Nullable Place place,
@@ -112,7 +117,7 @@ final class NumberedUpdates {
       pipeline = new Lane(actor, remembered != 0 ? remembered : highestIssued + 1);
       lanes.put(actor, pipeline);
     } else if (pipeline.window.span() >= maxSpan) {
-      return false;
+      return null;
     }
     long number = pipeline.window.next();
     highestIssued = Math.max(highestIssued, number);
@@ -123,8 +128,7 @@ final class NumberedUpdates {
         && request.method().type().instances() == Instances.MULTI) {
       pipeline.tasks.add(number);
     }
-    courier.open(update);
-    return true;
+    return update;
   }
 
   void receive(CallMessage.Verdict verdict) {

@@ -1,5 +1,7 @@
 package dev.tern.core.caller;
 
+import org.jspecify.annotations.Nullable;
+import dev.tern.core.Pooling;
 import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
@@ -23,6 +25,8 @@ class PendingCall extends PendingRequest {
 
   /** Whether an earlier call under this id may have been applied. */
   boolean calledBefore;
+
+  @Nullable Pooling pooling;
 
   PendingCall(ActorId actor, Request request, CallId id, long floor, Consumer<Answer> listener) {
     super(actor, request);
@@ -81,7 +85,8 @@ class PendingCall extends PendingRequest {
         era,
         it.caller(),
         bornMs,
-        it.method().resultMark());
+        it.method().resultMark(),
+        pooling);
   }
 
   @Override
@@ -91,6 +96,6 @@ class PendingCall extends PendingRequest {
 
   final UpdateReceipt receipt(long issuedAtS) {
     return new UpdateReceipt(
-        region, actor, Objects.requireNonNull(request).method().id(), id, issuedAtS);
+        region, actor, Objects.requireNonNull(request).method().id(), id, issuedAtS, pooling instanceof Pooling.Page page ? page : null);
   }
 }

@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 final class SendOrder {
   /** One submission's place among those of its stream and actor that await their first answer. */
   static final class Place {
-    private final StreamPosition position;
-    private final UpdateStream stream;
+    final StreamPosition position;
+    final UpdateStream stream;
     private @Nullable PendingRequest exchange;
     private @Nullable Place earlier;
     private @Nullable Place later;

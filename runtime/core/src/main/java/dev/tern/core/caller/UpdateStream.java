@@ -1,5 +1,8 @@
 package dev.tern.core.caller;
 
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import dev.tern.core.Pooling;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
@@ -31,7 +34,27 @@ public final class UpdateStream {
 
   private static final int BYTES_A_KEY = 100;
 
-  private record UndecidedKey(StreamPosition position, long firstSeenMs) {}
+  /** {@code after} is as in a {@link Pooling.Key}. */
+  private record UndecidedKey(StreamPosition position, long after, long firstSeenMs) {}
+
+  /** The newest update of the one actor for which the stream has last had one pooled. */
+  private static final class LastPooled {
+    final int type;
+    final String key;
+    long serial;
+
+    /** As the {@code after} of the next. */
+    long number;
+
+    LastPooled(Request update) {
+      this.type = update.method().type().id();
+      this.key = update.key();
+    }
+
+    boolean isOfActor(Request update) {
+      return update.method().type().id() == type && update.key().equals(key);
+    }
+  }
 
   /** For each actor, the newest update that awaits its first answer. {@link SendOrder} keeps it. */
   final Map<ActorId, SendOrder.Place> newest = HashMap.newHashMap(1);
@@ -52,6 +75,7 @@ public final class UpdateStream {
   private final Long2ObjectLinkedOpenHashMap<UndecidedKey> keys =
       new Long2ObjectLinkedOpenHashMap<>(1);
 
+  private @Nullable LastPooled lastPooled;
   private long lastSerial;
   private long undecided;
 
@@ -99,18 +123,39 @@ public final class UpdateStream {
 
   StreamPosition positionOf(Request update) {
     if (!(update.idempotencyKey() instanceof String key)) {
-      return next();
+      return next(update, 0).position();
     }
     long nowMs = loop.millis();
     while (!keys.isEmpty() && nowMs - keys.get(keys.firstLongKey()).firstSeenMs() > PLACE_KEPT_MS) {
       keys.removeFirst();
     }
     UndecidedKey known =
-        keys.computeIfAbsent(hash(update, key), _ -> new UndecidedKey(next(), nowMs));
+        keys.computeIfAbsent(hash(update, key), _ -> next(update, nowMs));
     if (keys.size() > (socket ? MOST_KEYS_OF_A_SOCKET : MOST_KEYS_OF_A_CLIENT)) {
       keys.removeFirst();
     }
     return known.position();
+  }
+
+  /** Says that a key which has its position is pooled under a number, and returns its {@code after}. */
+  long pool(Request update, long number) {
+    UndecidedKey known = keys.get(hash(update, Objects.requireNonNull(update.idempotencyKey())));
+    long serial = known.position().serial();
+    if (serial == lastSerial && (lastPooled == null || !lastPooled.isOfActor(update))) {
+      lastPooled = new LastPooled(update);
+      lastPooled.serial = serial;
+    }
+    if (lastPooled != null && lastPooled.serial == serial) {
+      lastPooled.number = number;
+    }
+    return known.after();
+  }
+
+  /** Says that the sequencer has decided an update of this position, which was pooled. */
+  void decided(long serial) {
+    if (lastPooled != null && lastPooled.serial == serial) {
+      lastPooled.number = Pooling.Key.AFTER_VERDICT;
+    }
   }
 
   /**
@@ -145,10 +190,17 @@ public final class UpdateStream {
     };
   }
 
-  private StreamPosition next() {
+  private UndecidedKey next(Request update, long nowMs) {
     boolean mayOvertake = !socket || undecided > 0;
     undecided++;
-    return new StreamPosition(id, ++lastSerial, mayOvertake);
+    lastSerial++;
+    long after = Pooling.Key.AFTER_UNKNOWN;
+    if (lastPooled != null && lastPooled.isOfActor(update)) {
+      after = lastPooled.number;
+      lastPooled.serial = lastSerial;
+      lastPooled.number = Pooling.Key.AFTER_UNKNOWN;
+    }
+    return new UndecidedKey(new StreamPosition(id, lastSerial, mayOvertake), after, nowMs);
   }
 
   private static long hash(Request update, String idempotencyKey) {

@@ -1,5 +1,6 @@
 package dev.tern.core.copy;
 
+import dev.tern.core.Pooling;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
@@ -23,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A confirmation's result is kept until the client's floor passes it. That the update was
  * confirmed, and any other verdict, is kept for a whole term more. So every verdict has a record
- * for a term, however long it took to come, and the floor says nothing of how an update ended.
+ * for a term, however long it took to come, and the floor says nothing of how an update ended. A
+ * {@linkplain Pooling pool}'s results are kept for that term too.
  */
 final class ClientVerdicts {
   /** An account with more verdicts than this moves them from the header to the archive. */
@@ -39,6 +41,7 @@ final class ClientVerdicts {
 
   private static final int HAS_ERA = 2;
   private static final int HAS_METHODS = 4;
+  private static final int IS_POOL = 8;
 
   private static final int HAS_DECIDED = 1;
   private static final int HAS_OPENING_TIME = 2;
@@ -120,6 +123,9 @@ final class ClientVerdicts {
   /** Null unless the client's numbers are spelled by keys. */
   private @Nullable KeyMethods methods;
 
+  /** Null unless the client is a gateway's pool. */
+  @Nullable PoolTerms pool;
+
   ClientVerdicts(long client) {
     this.client = client;
   }
@@ -160,6 +166,22 @@ final class ClientVerdicts {
     }
   }
 
+  /** Says that the client is a pool, and has had a key listed. */
+  PoolTerms notePooled() {
+    pool = pool == null ? new PoolTerms() : pool;
+    pool.mayHavePages = true;
+    return pool;
+  }
+
+  boolean mayHaveKeyPages() {
+    return pool != null && pool.mayHavePages;
+  }
+
+  /** Whether a call of this number could be anything but the first. */
+  boolean mayKnow(long number) {
+    return number < floor || mayHaveArchived(number) || verdictOn(number, null) != null;
+  }
+
   void noteMethod(long number, int method) {
     methods = methods == null ? new KeyMethods() : methods;
     methods.add(number, method);
@@ -195,6 +217,9 @@ final class ClientVerdicts {
   }
 
   void add(VerdictRun run) {
+    if (Pooling.numbers(run.first())) {
+      notePooled();
+    }
     if (run.confirmed() || run.kind() == VerdictRun.Kind.REJECTED) {
       decidedFrom = Math.min(decidedFrom, run.start());
     }
@@ -243,7 +268,7 @@ final class ClientVerdicts {
   }
 
   boolean hasArchived() {
-    return !archivedConfirmations.isEmpty() || !archivedOthers.isEmpty();
+    return !archivedConfirmations.isEmpty() || !archivedOthers.isEmpty() || mayHaveKeyPages();
   }
 
   boolean mayHaveArchived(long number) {
@@ -273,7 +298,7 @@ final class ClientVerdicts {
 
   /** Below which number nothing of this kind need be kept. */
   long obsoleteBelow(boolean confirmations) {
-    return confirmations ? floor : forgottenBelow;
+    return confirmations && pool == null ? floor : forgottenBelow;
   }
 
   /** Whether its client has been silent for a term, and has no update queued. */
@@ -294,6 +319,8 @@ final class ClientVerdicts {
       raiseFloor(Math.max(archivedConfirmations.end, archivedOthers.end));
       forgottenBelow = floor;
       termFloor = floor;
+    } else if (pool != null) {
+      forgottenBelow = Math.max(forgottenBelow, pool.advance(nowS, Math.min(floor, lowestQueued)));
     } else if (nowS - termBeganS >= ClientOutcomes.KEPT_S) {
       forgottenBelow = termFloor;
       termFloor = Math.max(termFloor, Math.min(floor, lowestQueued));
@@ -378,6 +405,7 @@ final class ClientVerdicts {
       }
     }
     account.methods = (flags & HAS_METHODS) != 0 ? KeyMethods.read(in, account.floor) : null;
+    account.pool = (flags & IS_POOL) != 0 ? PoolTerms.read(in) : null;
     account.confirmed.readFrom(in);
     for (int left = in.readCount(); left > 0; left--) {
       account.runs.add(VerdictRun.read(in));
@@ -396,7 +424,7 @@ final class ClientVerdicts {
     out.writeByte(
         (hasArchived() ? HAS_ARCHIVE : 0)
             | (era == 0 ? 0 : HAS_ERA)
-            | (methods == null ? 0 : HAS_METHODS));
+            | (methods == null ? 0 : HAS_METHODS) | (pool == null ? 0 : IS_POOL));
     if (era != 0) {
       out.writeVarLong(era).writeVarLong(undoneBelow);
     }
@@ -405,6 +433,9 @@ final class ClientVerdicts {
     }
     if (methods != null) {
       methods.write(out, floor);
+    }
+    if (pool != null) {
+      pool.write(out);
     }
     confirmed.write(out);
     out.writeList(runs.list(), VerdictRun::write);

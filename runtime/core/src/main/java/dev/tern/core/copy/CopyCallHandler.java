@@ -1,5 +1,8 @@
 package dev.tern.core.copy;
 
+import java.util.HashMap;
+import java.util.Map;
+import dev.tern.core.Pooling;
 import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
 import dev.tern.core.CallId;
@@ -46,6 +49,10 @@ record CopyCallHandler(
           Answer.Cause.OVERLOADED,
           "too many clients and sockets have sent this actor several updates at once lately; share clients, or await each verdict");
 
+  /** It is stored nowhere, and no player is told it: the gateway goes on under the key. */
+  private static final Answer NOT_POOLED =
+      new Answer.Rejected("this update cannot be pooled; send it under its key", true);
+
   void serve(CallAttempt attempt) {
     RegionContact.noteIfOfTask(
         shard, attempt, RegionContact.Kind.UPDATED_THERE, subscription.sequencer().region());
@@ -69,8 +76,11 @@ record CopyCallHandler(
       receipts.show(attempt, query(attempt));
     } else if (!call.named() && numbered.lookUpWouldStall(call)) {
       attempt.answer(StreamQueues.LOOKUP_GIVEN_UP);
+    } else if (!call.named() && attempt.call().pooling() instanceof Pooling.Page page) {
+      queueWithPage(attempt, page, position == null ? call.client() : position.stream());
     } else if (mayHaveAlias(call)) {
-      queueWithAlias(attempt, position == null ? call.client() : position.stream());
+      long stream = position == null ? call.client() : position.stream();
+      queues.add(stream, attempt, stepWithAlias(attempt, stream));
     } else if (position == null && call.named()) {
       receipts.recall(attempt.call(), memory -> updateNamed(attempt, memory));
     } else if (position == null) {
@@ -138,7 +148,7 @@ record CopyCallHandler(
   }
 
   /** Looks for an update under its number and under its {@linkplain NumberedKey#aliasOf alias}. */
-  private void queueWithAlias(CallAttempt attempt, long stream) {
+  private StreamQueues.Step stepWithAlias(CallAttempt attempt, long stream) {
     CallId call = attempt.call().id();
     OutcomeStore.Lookup alias = shard.outcomes().lookUp(receipts.key(NumberedKey.aliasOf(call)));
     if (!alias.known()) {
@@ -155,20 +165,87 @@ record CopyCallHandler(
                 updateNumbered(attempt, archived);
               }
             });
+    return new StreamQueues.Step() {
+      @Override
+      public boolean tryServe() {
+        return alias.known() && byNumber.tryServe();
+      }
+
+      @Override
+      public void end() {
+        alias.close();
+      }
+    };
+  }
+
+  /** Looks for a key among the pooled ones, and failing that as for any other. */
+  private void queueWithPage(CallAttempt attempt, Pooling.Page name, long stream) {
+    if (!(numbered.openPage(name) instanceof PooledKeys.Lookup page)) {
+      attempt.answer(PooledKeys.TOO_MANY_READS);
+      return;
+    }
+    if (!page.known()) {
+      page.whenKnown(copy.pinned(() -> queues.advance(stream)));
+    }
     queues.add(
         stream,
         attempt,
         new StreamQueues.Step() {
+          private StreamQueues.@Nullable Step next;
+
           @Override
           public boolean tryServe() {
-            return alias.known() && byNumber.tryServe();
+            if (next == null && page.known()) {
+              next = stepAfterPage(attempt, page, stream);
+            }
+            return next != null && next.tryServe();
           }
 
           @Override
           public void end() {
-            alias.close();
+            page.close();
+            if (next != null) {
+              next.end();
+            }
           }
         });
+  }
+
+  private StreamQueues.Step stepAfterPage(CallAttempt attempt, PooledKeys.Lookup page, long stream) {
+    CallId key = attempt.call().id();
+    if (page.find(key) instanceof KeyPage.Entry it) {
+      return numberedStep(it.number(), stream, archived -> repeatOfPooled(attempt, it, archived));
+    }
+    // A sealed shard pools no more.
+    if (mayHaveAlias(key)) {
+      return stepWithAlias(attempt, stream);
+    }
+    return numberedStep(
+        key,
+        stream,
+        archived -> {
+          if (page.find(key) == null) {
+            updateNumbered(attempt, archived);
+          } else {
+            attempt.answer(PooledKeys.POOLED_MEANWHILE);
+          }
+        });
+  }
+
+  private void repeatOfPooled(
+      CallAttempt attempt, KeyPage.Entry first, @Nullable VerdictRuns archived) {
+    CallId number = first.number();
+    if (first.method() != attempt.call().method()) {
+      attempt.answer(StoredOutcome.OTHER_METHOD);
+    } else if (numbered.isQueued(number)) {
+      receipts.watch(number, attempt.call().id(), attempt.from());
+      update(attempt, stillQueued(), copy.usedAtS());
+    } else if (numbered.account(number.client()) instanceof ClientVerdicts pool
+        && pool.verdictOn(number.sequence(), archived) instanceof Answer verdict) {
+      repeat(attempt, pool, number.sequence(), verdict);
+    } else {
+      attempt.answer(CallDates.TOO_OLD);
+    }
   }
 
   /** It never gets a receipt, which would name a number that no journal has. */
@@ -247,13 +324,41 @@ record CopyCallHandler(
             : VerdictStore.recall(account, call.sequence(), archived);
     if (earlier != null && account.usedForOtherMethod(call.sequence(), attempt.call().method())) {
       attempt.answer(StoredOutcome.OTHER_METHOD);
-    } else if (earlier instanceof Answer.Confirmed
-        && doubtAfterRestore(era -> account.outdatedIn(era, call.sequence()))
-            instanceof Answer doubt) {
+    } else if (earlier != null) {
+      repeat(attempt, account, call.sequence(), earlier);
+    } else if (attempt.call().pooledKey() instanceof Pooling.Key key && !mayPool(key)) {
+      shard.host().stats().add(HostStats.Event.UPDATE_NOT_POOLED);
+      attempt.answer(NOT_POOLED);
+    } else {
+      update(attempt, null, copy.usedAtS());
+    }
+  }
+
+  private void repeat(CallAttempt attempt, ClientVerdicts account, long number, Answer earlier) {
+    if (earlier instanceof Answer.Confirmed
+        && doubtAfterRestore(era -> account.outdatedIn(era, number)) instanceof Answer doubt) {
       attempt.answer(doubt);
     } else {
       update(attempt, earlier, copy.usedAtS());
     }
+  }
+
+  /** Its repeat may have come first. And an heir may have been given the pages already. */
+  private boolean mayPool(Pooling.Key key) {
+    return !numbered.mayHave(key.id())
+        && !shard.sealed()
+        && Pooling.Page.isOpen(key.second(), readings.dateMs());
+  }
+
+  /** A socket needs no mark while its last update is here, for that has dealt with all before it. */
+  private @Nullable StreamPosition positionToMark(CallMessage.Call call) {
+    return call.position() instanceof StreamPosition position
+            && position.mayOvertake()
+            && call.pooledKey() instanceof Pooling.Key key
+            && (key.after() == Pooling.Key.AFTER_VERDICT
+                || numbered.wasJournaled(CallId.numbered(call.id().client(), key.after())))
+        ? position.passingNone()
+        : call.position();
   }
 
   /** Whether a query would be told that the actor is empty, only because its sequencer is late. */
@@ -328,7 +433,7 @@ record CopyCallHandler(
       if (NumberedKey.spells(update.id()) && shard.meta().copiesClosed()) {
         update = update.withId(NumberedKey.aliasOf(update.id()));
       }
-      answer = accept(update, position, attempt);
+      answer = accept(update, positionToMark(attempt.call()), attempt);
     }
     if (answer instanceof Answer.Tentative && shard.meta().copiesClosed()) {
       receipts.withhold(attempt, () -> lookAgain(attempt));
@@ -345,7 +450,7 @@ record CopyCallHandler(
     CallId call = attempt.call().id();
     if (call.named()) {
       receipts.recall(call, memory -> updateNamed(attempt, memory));
-    } else if (mayHaveAlias(call)) {
+    } else if (mayHaveAlias(call) || attempt.call().pooling() instanceof Pooling.Page) {
       take(attempt);
     } else {
       numbered.lookUp(call, archived -> updateNumbered(attempt, archived));
@@ -415,6 +520,7 @@ record CopyCallHandler(
       }
     }
     record(update, position, answer);
+    list(attempt == null ? null : KeyPage.Entry.of(attempt.call()));
     if (attempt != null && TaskKeyStamp.isOn(attempt)) {
       receipts.answers().addStamp(update.id(), TaskKeyStamp.on(attempt.call()));
     }
@@ -461,17 +567,29 @@ record CopyCallHandler(
     // A part has no more marks than updates, which share a commit, so any of them may bear one.
     Iterator<StreamPosition> marks =
         part.marks().stream().filter(it -> !journal.marks().overtaken(it)).toList().iterator();
+    Map<CallId, KeyPage.Entry> keys = new HashMap<>();
+    part.pooled().forEach(it -> keys.put(it.number(), it));
     part.updates()
         .forEach(
-            (update, _) ->
-                record(
-                    update,
-                    marks.hasNext() ? marks.next() : null,
-                    update.id().named() ? (Answer.Tentative) answers.next() : stillQueued()));
+            (update, _) -> {
+              record(
+                  update,
+                  marks.hasNext() ? marks.next() : null,
+                  update.id().named() ? (Answer.Tentative) answers.next() : stillQueued());
+              list(keys.get(update.id()));
+            });
     numbered.restore(part.updates());
     TaskStorage records = TaskStorage.inRegion(shard, copy.id());
     part.stamps().forEach(it -> it.stamp().leave(shard, records, it.key()));
     shard.host().stats().add(HostStats.Event.UPDATE_RECOVERED, part.updates().count());
+  }
+
+  /** Lists the key of the update that has just been recorded, if it is pooled. */
+  private void list(KeyPage.@Nullable Entry key) {
+    if (key != null) {
+      numbered.list(key, copy.usedAtS());
+      receipts.answers().addKey(key);
+    }
   }
 
   private void record(

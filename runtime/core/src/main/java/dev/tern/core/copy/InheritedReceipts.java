@@ -1,5 +1,6 @@
 package dev.tern.core.copy;
 
+import dev.tern.core.Pooling;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
@@ -47,6 +48,8 @@ public final class InheritedReceipts {
    * The ids of a span below this one name other memories, the last a {@link StreamWatermarks} note.
    */
   private static final int ID_OF_ACCOUNTS = 7;
+
+  private static final int ID_OF_KEY_PAGE = 8;
 
   /**
    * In a clock, in place of a method: its region's closed copies gave numbered keys their aliases.
@@ -98,16 +101,28 @@ public final class InheritedReceipts {
       long nowS) {
     long number = receipt.id().sequence();
     boolean recent = recent(receipt.issuedAtS(), nowS);
+    // An account knows nothing of its client's pooled keys, whose page may have expired.
+    boolean mayVouch = receipt.page() == null;
     if (account == null) {
-      return recent || number >= lowestQueued ? null : FORGOTTEN;
+      return recent || (mayVouch && number >= lowestQueued) ? null : FORGOTTEN;
     }
     if (recorded(account, number, archived) instanceof Answer verdict) {
       return verdict;
     }
     boolean wouldBeKept = recent && number >= account.forgottenBelow();
-    return wouldBeKept || account.vouchesFor(number, receipt.issuedAtS(), lowestQueued)
+    return wouldBeKept || (mayVouch && account.vouchesFor(number, receipt.issuedAtS(), lowestQueued))
         ? null
         : FORGOTTEN;
+  }
+
+  /** What became of a pooled update that is listed, and not queued. It was never lost. */
+  static Answer outcomeOfPooled(
+      @Nullable ClientVerdicts pool, CallId number, @Nullable VerdictRuns archived) {
+    Answer verdict =
+        pool != null && pool.holding(number.sequence(), archived) instanceof VerdictRun run
+            ? run.verdictOn(number.sequence())
+            : null;
+    return verdict == null || verdict instanceof Answer.InDoubt ? FORGOTTEN : verdict;
   }
 
   /**
@@ -150,6 +165,9 @@ public final class InheritedReceipts {
   static Optional<Store.Entry> archived(int region, Store.Entry page) {
     ActorId actor = StoreKeys.actorOf(page.key());
     Answer carrier = new Answer.Confirmed(0, page.value());
+    if (StoreKeys.keyPageOf(page.key()) instanceof Pooling.Page name) {
+      return Optional.of(entry(keyPageKey(actor, region, name), carrier));
+    }
     return switch (StoreKeys.tableOfPage(page.key())) {
       case null -> {
         VerdictRun run = VerdictRun.read(new Input(page.value()));
@@ -240,6 +258,31 @@ public final class InheritedReceipts {
   public static void inquire(
       Shard shard, CallAttempt attempt, UpdateReceipt receipt, LongConsumer untraced) {
     shard.host().stats().add(HostStats.Event.RECEIPT_INHERITED);
+    if (receipt.id().named() || !(receipt.page() instanceof Pooling.Page name)) {
+      recallFor(shard, receipt, found -> answer(shard, attempt, receipt, found, untraced));
+      return;
+    }
+    shard
+        .outcomes()
+        .recall(
+            keyPageKey(receipt.actor(), receipt.region(), name),
+            page -> {
+              if (page != null
+                  && new KeyPage(name).read(carriedBy(page)).find(receipt.id())
+                      instanceof KeyPage.Entry first) {
+                recallFor(
+                    shard,
+                    receipt.withId(first.number()),
+                    found -> attempt.answerAfterCommit(pooledOutcome(shard, receipt, first, found)));
+              } else {
+                recallFor(shard, receipt, found -> answer(shard, attempt, receipt, found, untraced));
+              }
+            });
+  }
+
+  /** Finds the memories that may tell of a receipt's id, and last its region's clock. */
+  private static void recallFor(
+      Shard shard, UpdateReceipt receipt, Consumer<List<@Nullable StoredOutcome>> then) {
     ActorId actor = receipt.actor();
     int region = receipt.region();
     byte[] clockKey = StoreKeys.memoryOfRegion(region);
@@ -253,7 +296,24 @@ public final class InheritedReceipts {
                 accountsKey(actor, region, RecordPages.pageOf(receipt.id().client())),
                 clockKey);
     List<@Nullable StoredOutcome> found = new ArrayList<>();
-    recallAll(shard, keys, found, () -> answer(shard, attempt, receipt, found, untraced));
+    recallAll(shard, keys, found, () -> then.accept(found));
+  }
+
+  private static Answer pooledOutcome(
+      Shard shard, UpdateReceipt asked, KeyPage.Entry first, List<@Nullable StoredOutcome> found) {
+    CallId number = first.number();
+    ClientVerdicts pool = accountIn(found, number.client());
+    Answer verdict = outcomeOfPooled(pool, number, archivedIn(found));
+    if (asked.isOfRepeat() && first.method() != asked.method()) {
+      return StoredOutcome.OTHER_METHOD;
+    }
+    // Unlike a receipt, a repeat is told whether the update stands.
+    boolean mayBeUndone =
+        asked.isOfRepeat()
+            && verdict instanceof Answer.Confirmed
+            && pool != null
+            && pool.outdatedIn(shard.host().cluster().topology().era(), number.sequence());
+    return mayBeUndone ? FORGOTTEN : verdict;
   }
 
   /** Whether all that came with a region's clock is still kept. */
@@ -335,23 +395,8 @@ public final class InheritedReceipts {
    */
   private static @Nullable Answer numberedOutcome(
       UpdateReceipt receipt, List<@Nullable StoredOutcome> found, @Nullable Long leftAtS, int era) {
-    VerdictRuns archived = new VerdictRuns();
-    for (StoredOutcome page : found.subList(1, 3)) {
-      if (page != null) {
-        VerdictArchive.readPage(carriedBy(page), archived);
-      }
-    }
-    long client = receipt.id().client();
-    VerdictTable accounts =
-        found.getFirst() instanceof StoredOutcome ofHeader
-            ? VerdictTable.read(new Input(carriedBy(ofHeader)))
-            : new VerdictTable(1);
-    if (found.get(3) instanceof StoredOutcome page) {
-      RecordPages pages = new RecordPages();
-      pages.restore(RecordPages.pageOf(client), carriedBy(page));
-      accounts.overflowsTo(pages::find);
-    }
-    ClientVerdicts account = accounts.find(client);
+    VerdictRuns archived = archivedIn(found);
+    ClientVerdicts account = accountIn(found, receipt.id().client());
     if (receipt.isOfRepeat() && account != null) {
       long number = receipt.id().sequence();
       if (account.usedForOtherMethod(number, receipt.method())) {
@@ -370,6 +415,29 @@ public final class InheritedReceipts {
       return Objects.requireNonNullElse(recorded, FORGOTTEN);
     }
     return outcomeOf(receipt, account, archived, Long.MAX_VALUE, leftAtS);
+  }
+
+  private static VerdictRuns archivedIn(List<@Nullable StoredOutcome> found) {
+    VerdictRuns archived = new VerdictRuns();
+    for (StoredOutcome page : found.subList(1, 3)) {
+      if (page != null) {
+        VerdictArchive.readPage(carriedBy(page), archived);
+      }
+    }
+    return archived;
+  }
+
+  private static @Nullable ClientVerdicts accountIn(List<@Nullable StoredOutcome> found, long client) {
+    VerdictTable accounts =
+        found.getFirst() instanceof StoredOutcome ofHeader
+            ? VerdictTable.read(new Input(carriedBy(ofHeader)))
+            : new VerdictTable(1);
+    if (found.get(3) instanceof StoredOutcome page) {
+      RecordPages pages = new RecordPages();
+      pages.restore(RecordPages.pageOf(client), carriedBy(page));
+      accounts.overflowsTo(pages::find);
+    }
+    return accounts.find(client);
   }
 
   /**
@@ -393,6 +461,11 @@ public final class InheritedReceipts {
   private static byte[] pageKey(ActorId actor, int region, CallId id, boolean confirmations) {
     long number = VerdictRun.spanOf(id.sequence()) + (confirmations ? 1 : 2);
     return StoreKeys.memory(actor, region, CallId.numbered(id.client(), number));
+  }
+
+  private static byte[] keyPageKey(ActorId actor, int region, Pooling.Page page) {
+    long number = page.second() * VerdictRun.SPAN + ID_OF_KEY_PAGE;
+    return StoreKeys.memory(actor, region, CallId.numbered(page.pool(), number));
   }
 
   private static byte[] accountsKey(ActorId actor, int region, int page) {

@@ -1,5 +1,6 @@
 package dev.tern.core.copy;
 
+import dev.tern.core.Pooling;
 import dev.tern.core.budget.BudgetShare;
 import dev.tern.core.budget.ByteBudget;
 import dev.tern.core.call.VerdictRun;
@@ -53,9 +54,9 @@ final class KeptResults {
     this.held = new BudgetShare(budget);
   }
 
-  /** Other verdicts must outlast their client's floor, so they are saved at once. */
+  /** Other verdicts must outlast their client's floor, as must a pool's, so they are saved at once. */
   static boolean include(VerdictRun run) {
-    return run.confirmed() && !run.first().named();
+    return run.confirmed() && !run.first().named() && !Pooling.numbers(run.first());
   }
 
   boolean isEmpty() {

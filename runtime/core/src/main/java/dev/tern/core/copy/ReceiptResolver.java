@@ -1,5 +1,6 @@
 package dev.tern.core.copy;
 
+import dev.tern.core.Pooling;
 import dev.tern.api.spi.Answer;
 import dev.tern.core.CallId;
 import dev.tern.core.NumberedKey;
@@ -30,9 +31,40 @@ record ReceiptResolver(
   void answer(CallAttempt attempt, UpdateReceipt receipt) {
     if (receipt.id().named()) {
       answerNamed(attempt, receipt, () -> receipt.issuedAtS() > ReceiptAge.writtenOffS(shard));
-    } else {
+    } else if (!(receipt.page() instanceof Pooling.Page name)) {
       numbered.lookUp(
           receipt.id(), archived -> answerNumbered(attempt, receipt, standing(receipt, archived)));
+    } else if (numbered.openPage(name) instanceof PooledKeys.Lookup page) {
+      page.whenKnown(teller.copy().pinned(() -> answerWithPage(attempt, receipt, page)));
+    } else {
+      attempt.answer(PooledKeys.TOO_MANY_READS);
+    }
+  }
+
+  private void answerWithPage(CallAttempt attempt, UpdateReceipt receipt, PooledKeys.Lookup page) {
+    KeyPage.Entry first = page.find(receipt.id());
+    numbered.lookUp(
+        first == null ? receipt.id() : first.number(),
+        archived -> {
+          if (first != null) {
+            answerPooled(attempt, receipt, first.number(), archived);
+          } else if (page.find(receipt.id()) == null) {
+            answerNumbered(attempt, receipt, standing(receipt, archived));
+          } else {
+            attempt.answer(PooledKeys.POOLED_MEANWHILE);
+          }
+          page.close();
+        });
+  }
+
+  private void answerPooled(
+      CallAttempt attempt, UpdateReceipt receipt, CallId number, @Nullable VerdictRuns archived) {
+    if (numbered.isQueued(number)) {
+      deliveries.watch(number, receipt.id(), attempt.from());
+      tellTentative(attempt, receipt, teller.stillQueued());
+    } else {
+      ClientVerdicts pool = numbered.account(number.client());
+      tell(attempt, receipt, InheritedReceipts.outcomeOfPooled(pool, number, archived));
     }
   }
 
@@ -102,7 +134,6 @@ record ReceiptResolver(
 
   /** That passes no fence, and a successor may have given the verdict. */
   private void tellTentative(CallAttempt attempt, UpdateReceipt receipt, Answer standing) {
-    deliveries.watch(receipt.id(), attempt.from());
     if (shard.host().cluster().mayBeReplaced()) {
       attempt.refuse(Answer.Cause.NOT_OWNER, "this host is cut off from its region; call another");
     } else if (shard.lease().uncontested()) {
@@ -116,6 +147,7 @@ record ReceiptResolver(
   private void tell(CallAttempt attempt, UpdateReceipt receipt, @Nullable Answer standing) {
     CallId call = receipt.id();
     if (standing instanceof Answer.Tentative) {
+      deliveries.watch(call, attempt.from());
       tellTentative(attempt, receipt, standing);
     } else if (standing instanceof Answer.Refused) {
       attempt.answer(standing);

@@ -113,6 +113,11 @@ final class Receipts {
     }
   }
 
+  /** Has the verdict on a pooled update sent to a caller that knows only its key. */
+  void watch(CallId number, CallId key, Peer caller) {
+    deliveries.watch(number, key, caller);
+  }
+
   /**
    * Answers a query. A view must not show an update whose own answer waits, and may yet be retried.
    */

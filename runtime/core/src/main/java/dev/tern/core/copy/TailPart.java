@@ -1,5 +1,7 @@
 package dev.tern.core.copy;
 
+import java.util.HashSet;
+import java.util.Set;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
@@ -24,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param marks the positions to which they raise their streams' marks
  * @param answers those of the named ones, which a repeat is given again
  * @param stamps those of tasks, whose holds on their keys must be journaled with them
+ * @param pooled the keys of the pooled ones, likewise
  */
 record TailPart(
     ActorId actor,
@@ -31,7 +34,8 @@ record TailPart(
     long base,
     List<StreamPosition> marks,
     List<Answer> answers,
-    List<Stamp> stamps) {
+    List<Stamp> stamps,
+    List<KeyPage.Entry> pooled) {
   static final long OF_A_LOADED_COPY = -1;
 
   record Stamp(CallId key, TaskKeyStamp stamp) {
@@ -54,7 +58,8 @@ record TailPart(
         in.readLong(),
         in.readList(StreamPosition::read),
         in.readList(AnswerCodec::read),
-        in.readList(Stamp::read));
+        in.readList(Stamp::read),
+        in.readList(KeyPage.Entry::read));
   }
 
   /** Gives {@code append} in order what each part has beyond the journal's end. */
@@ -76,6 +81,7 @@ record TailPart(
     UpdateBatch rest = updates.after(position);
     List<CallId> keys = new ArrayList<>();
     rest.forEach((update, _) -> keys.add(update.id()));
+    Set<CallId> ids = new HashSet<>(keys);
     keys.removeIf(it -> !it.named());
     return new TailPart(
         actor,
@@ -83,7 +89,8 @@ record TailPart(
         base,
         marks,
         answers.subList(answers.size() - keys.size(), answers.size()),
-        stamps.stream().filter(it -> keys.contains(it.key())).toList());
+        stamps.stream().filter(it -> keys.contains(it.key())).toList(),
+        pooled.stream().filter(it -> ids.contains(it.number())).toList());
   }
 
   /** A part being filled. */
@@ -93,6 +100,7 @@ record TailPart(
     private final List<StreamPosition> marks = new ArrayList<>(1);
     private final List<Answer> answers = new ArrayList<>(0);
     private final List<Stamp> stamps = new ArrayList<>(0);
+    private final List<KeyPage.Entry> pooled = new ArrayList<>(0);
 
     Builder(long first, long base) {
       this.updates = new UpdateBatch.Builder(first);
@@ -120,6 +128,10 @@ record TailPart(
       stamps.add(stamp);
     }
 
+    void add(KeyPage.Entry key) {
+      pooled.add(key);
+    }
+
     byte[] close(ActorId actor) {
       return updates
           .close(
@@ -127,7 +139,7 @@ record TailPart(
                 actor.write(out);
                 out.writeLong(base);
                 out.writeList(marks, StreamPosition::write).writeList(answers, AnswerCodec::write);
-                out.writeList(stamps, Stamp::write);
+                out.writeList(stamps, Stamp::write).writeList(pooled, KeyPage.Entry::write);
               })
           .bytes();
     }

@@ -202,6 +202,11 @@ final class TentativeAnswers {
     Objects.requireNonNull(groups.getLast().unsent).add(new TailPart.Stamp(key, stamp));
   }
 
+  /** Says that it is pooled. */
+  void addKey(KeyPage.Entry key) {
+    Objects.requireNonNull(groups.getLast().unsent).add(key);
+  }
+
   /** Gives an answer that shows every update so far, once they are all safe. */
   void give(CallAttempt attempt, Answer answer, long issuedAtS) {
     Held it = new Held(attempt, answer, issuedAtS);

@@ -135,7 +135,7 @@ final class VerdictArchive {
     long obsoleteBelow = account.obsoleteBelow(extent.confirmations);
     long end = obsoleteBelow >= extent.end ? extent.end : VerdictRun.spanOf(obsoleteBelow);
     if (extent.start < extent.denseFrom
-        || account.expiresAtS() < shard.clockS()
+        || keepsUntaken(account)
         || end > spansAfter(extent.start, MOST_DELETED_UNREAD)) {
       return false;
     }
@@ -159,7 +159,7 @@ final class VerdictArchive {
           startBefore,
           whole ? endBefore : wholePagesEnd,
           page -> {
-            if (account.expiresAtS() < shard.clockS()) {
+            if (keepsUntaken(account)) {
               keepUntaken(extent, page);
             }
             // Runs that were added meanwhile are not obsolete, and may share the last page.
@@ -172,6 +172,11 @@ final class VerdictArchive {
             }
           });
     }
+  }
+
+  /** A pool's pages hold a whole term of verdicts, nearly all of them heard. */
+  private boolean keepsUntaken(ClientVerdicts account) {
+    return account.expiresAtS() < shard.clockS() && account.pool == null;
   }
 
   private void keepUntaken(Extent extent, Store.Page page) {

@@ -36,6 +36,10 @@ final class VerdictDelivery {
   private final SendPacer conveyor;
   private final UnheardVerdicts unheard;
   private final Map<CallId, List<Peer>> watchers = new HashMap<>();
+
+  /** The keys by which the watchers of pooled updates know them. */
+  private final Map<CallId, CallId> keys = new HashMap<>(0);
+
   private int numberedWatchers;
   private List<Unsent> unsent = new ArrayList<>();
   private boolean held;
@@ -67,6 +71,12 @@ final class VerdictDelivery {
     if (peers.size() > MAX_WATCHERS) {
       peers.removeFirst();
     }
+  }
+
+  /** The same for a pooled update, to a peer that has asked by its key. */
+  void watch(CallId number, CallId key, Peer peer) {
+    keys.put(number, key);
+    watch(number, peer);
   }
 
   /** Queues a run until the next {@link #release}. A named update has no account. */
@@ -120,14 +130,16 @@ final class VerdictDelivery {
   }
 
   private void tellWatchers(CallId call, Answer verdict) {
+    CallId known = keys.getOrDefault(call, call);
     for (Peer peer : takeWatchers(call)) {
-      peer.send(new CallMessage.Verdict(id, call, verdict));
+      peer.send(new CallMessage.Verdict(id, known, verdict));
       unheard.sent(peer, id, call, verdict);
     }
   }
 
   private List<Peer> takeWatchers(CallId call) {
     List<Peer> peers = watchers.remove(call);
+    keys.remove(call);
     numberedWatchers -= peers == null || call.named() ? 0 : 1;
     return peers == null ? List.of() : peers;
   }

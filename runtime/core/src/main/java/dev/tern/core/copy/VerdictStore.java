@@ -1,5 +1,6 @@
 package dev.tern.core.copy;
 
+import dev.tern.core.Pooling;
 import dev.tern.api.spi.Answer;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
@@ -58,6 +59,7 @@ final class VerdictStore {
   private final VerdictDelivery deliveries;
   private final Activation activation;
   private final VerdictArchive archive;
+  private final PooledKeys keys;
   private final CopyCheckpointer saves;
   private final VerdictArchiveSweep sweep;
   private final RecentClients recent;
@@ -84,6 +86,7 @@ final class VerdictStore {
     this.queued = queued;
     this.deliveries = deliveries;
     this.archive = new VerdictArchive(shard, id, activation, saves::soon);
+    this.keys = new PooledKeys(shard, id, activation, sweep, saves::soon);
     this.saves = saves;
     this.sweep = sweep;
     this.recent = recent;
@@ -103,7 +106,11 @@ final class VerdictStore {
     journaled.forEach(
         (update, _) -> {
           if (!update.id().named()) {
-            accounts.touch(update.id().client(), nowS, judgingTimeS).noteDate(update.bornMs());
+            ClientVerdicts account = accounts.touch(update.id().client(), nowS, judgingTimeS);
+            account.noteDate(update.bornMs());
+            if (Pooling.numbers(update.id())) {
+              account.notePooled();
+            }
             noteMethod(update);
           }
         });
@@ -115,6 +122,37 @@ final class VerdictStore {
         && accounts.find(update.id().client()) instanceof ClientVerdicts account) {
       account.noteMethod(update.id().sequence(), update.method());
     }
+  }
+
+  /** Lists the key of a pooled update that is joining the journal. */
+  void list(KeyPage.Entry entry, long nowS) {
+    shard.host().stats().add(HostStats.Event.UPDATE_POOLED);
+    keys.add(entry, accounts.touch(entry.number().client(), nowS, judgingTimeS).notePooled());
+  }
+
+  /** See {@link PooledKeys#open}. */
+  PooledKeys.@Nullable Lookup openPage(Pooling.Page page) {
+    return keys.open(
+        page,
+        queued.lowest(page.pool()) != Long.MAX_VALUE
+            || (accounts.peek(page.pool()) instanceof ClientVerdicts it && it.mayHaveKeyPages()));
+  }
+
+  /** Whether an update may have come under this id itself, or been given a verdict under it. */
+  boolean mayHave(CallId call) {
+    return queued.contains(call)
+        || (accounts.peek(call.client()) instanceof ClientVerdicts it && it.mayKnow(call.sequence()));
+  }
+
+  /** Whether an update is known to be in the journal, or to have left it by the sequencer's word. */
+  boolean wasJournaled(CallId call) {
+    return queued.contains(call)
+        || (accounts.find(call.client()) instanceof ClientVerdicts account
+            && switch (account.verdictOn(call.sequence(), null)) {
+              case Answer.Confirmed _ -> true;
+              case Answer.Rejected it -> !it.lost();
+              case null, default -> false;
+            });
   }
 
   /** Has what has expired of the archive deleted, which a save does. */
@@ -319,6 +357,9 @@ final class VerdictStore {
       }
       if (forgets && account.hasArchived()) {
         archive.sweep(account);
+        if (account.pool instanceof PoolTerms pool) {
+          keys.sweep(account, pool, account.closing(nowS, queued.lowest(account.client)));
+        }
       }
     }
     accounts.shedResults();

@@ -63,6 +63,14 @@ final class VerdictTable {
     return account;
   }
 
+  /** As {@link #find}, but an account in a page stays there, and must not be changed. */
+  @Nullable ClientVerdicts peek(long client) {
+    ClientVerdicts account = byClient.get(client);
+    return account == null && paged.apply(client) instanceof Input record
+        ? ClientVerdicts.read(record)
+        : account;
+  }
+
   /** Leaves in the header only the accounts that do not fit a page, or that a read refers to. */
   void moveTo(CopyPages.PagesOfTable pages, LongPredicate awaitsVerdicts, Output scratch) {
     int movedBytes = 0;

@@ -1,5 +1,6 @@
 package dev.tern.core.shard;
 
+import dev.tern.core.Pooling;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
@@ -43,6 +44,9 @@ public final class StoreKeys {
   private static final char ARCHIVE = 'v';
   private static final char OUTBOX = 'x';
   private static final char TRADE = 'd';
+
+  /** In an archive's key, beside the two kinds of verdicts. */
+  private static final int POOLED_KEYS = 2;
 
   /** Sorts just before the outbox, so that opening a shard takes one scan. */
   static final byte[] META = {'w'};
@@ -328,7 +332,26 @@ public final class StoreKeys {
         .toBytes();
   }
 
-  /** The number at which such a page begins. */
+  /** The key of a page of pooled keys. It lies in the archive, behind its pool's verdicts. */
+  public static byte[] keyPage(ActorId actor, Pooling.Page page) {
+    return start(ARCHIVE, actor)
+        .writeLong(page.pool())
+        .writeByte(POOLED_KEYS)
+        .writeLong(page.second())
+        .toBytes();
+  }
+
+  /** For a key of the archive, null unless it is of such a page. */
+  public static Pooling.@Nullable Page keyPageOf(byte[] key) {
+    Input in = afterActor(key);
+    if (in.remaining() <= Long.BYTES) {
+      return null;
+    }
+    long pool = in.readLong();
+    return in.readByte() == POOLED_KEYS ? new Pooling.Page(pool, in.readLong()) : null;
+  }
+
+  /** The number at which a page of verdicts begins. */
   public static long archivedSpan(byte[] key) {
     return new Input(key, key.length - Long.BYTES, Long.BYTES).readLong();
   }

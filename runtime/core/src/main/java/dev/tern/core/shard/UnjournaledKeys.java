@@ -77,7 +77,7 @@ public final class UnjournaledKeys {
 
   /** Whether a call has a key of its caller's choice, which any other caller may repeat. */
   public static boolean concern(CallMessage.Call call) {
-    CallId id = call.id();
+    CallId id = call.idOfClient();
     return NumberedKey.spells(id) || id.chosen();
   }
 
@@ -238,7 +238,7 @@ public final class UnjournaledKeys {
   private long hashOf(CallMessage.Call update) {
     Output out = new Output().writeVarLong(cluster.region());
     update.actor().write(out);
-    update.id().write(out);
+    update.idOfClient().write(out);
     return CallId.digestOf(out.toBytes()).client();
   }
 }

@@ -3,6 +3,8 @@ package dev.tern.core.call;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.jspecify.annotations.Nullable;
+import dev.tern.core.Pooling;
 import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
@@ -92,6 +94,16 @@ final class RunCodecTest {
     assertThatThrownBy(() -> CallMessage.read(in)).isInstanceOf(Malformed.class);
   }
 
+  private @Nullable Pooling pooling(long number) {
+    if (odd() > 0) {
+      return new Pooling.Page(odd(), number);
+    }
+    // In stretches, so that both kinds of follower occur.
+    return number / 8 % 2 == 0
+        ? null
+        : new Pooling.Key(CallId.numbered(-number, odd()), number, odd());
+  }
+
   private List<Call> calls(int count, ActorId actor) {
     List<Call> calls = new ArrayList<>();
     for (long i = 1; i <= count; i++) {
@@ -113,7 +125,8 @@ final class RunCodecTest {
               odd(),
               "c".repeat(odd()),
               1000L - odd(),
-              odd()));
+              odd(),
+              pooling(i)));
     }
     return calls;
   }

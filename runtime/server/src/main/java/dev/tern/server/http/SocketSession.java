@@ -1,5 +1,6 @@
 package dev.tern.server.http;
 
+import java.util.HexFormat;
 import dev.tern.api.Invalid;
 import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.Answer;
@@ -250,6 +251,7 @@ final class SocketSession {
           json.writeNumberField("regionId", routes.region());
           json.writeNumberField("timeMs", timeMs);
           json.writeNumberField("protocol", PROTOCOL);
+          json.writeStringField("pool", HexFormat.of().toHexDigits(door.gateway().caller().pool()));
         });
   }
 

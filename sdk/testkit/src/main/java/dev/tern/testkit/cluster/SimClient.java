@@ -1,5 +1,12 @@
 package dev.tern.testkit.cluster;
 
+import java.util.function.Consumer;
+import java.util.Objects;
+import dev.tern.core.caller.UpdateStream;
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Request;
+import dev.tern.core.Pooling;
+import dev.tern.core.NumberedKey;
 import dev.tern.core.access.VerifiedToken;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.caller.Caller;
@@ -30,6 +37,7 @@ public final class SimClient {
     network.present(pass);
     this.routes = new RemoteRoutes(loop, network, region.seeds());
     this.caller = new Caller(loop, network, routes, settings);
+    caller.poolFrom(1);
     network.listen(Protocol.CALL, (_, message) -> caller.receive(CallMessage.read(message)));
   }
 
@@ -52,6 +60,17 @@ public final class SimClient {
   /** The date that a call of its would bear now. */
   public long dateMs() {
     return routes.dateMs(loop.millis());
+  }
+
+  /** The key that a player who is connected here would give an update now. It can be pooled. */
+  public NumberedKey keyOfPlayer(long stream, long number) {
+    Pooling.Page page = new Pooling.Page(caller.pool(), dateMs() / 1000);
+    return new NumberedKey(routes.region(), stream, number, 1, page);
+  }
+
+  /** Passes on a socket's first call under a numbered key, as a gateway does. */
+  public void callFresh(Request update, UpdateStream socket, Consumer<Answer> listener) {
+    caller.call(update, Objects.requireNonNull(NumberedKey.of(update)), true, socket, listener);
   }
 
   /** Sends an attempt as it is to its actor's host, as a proxy would. Nobody hears the answer. */

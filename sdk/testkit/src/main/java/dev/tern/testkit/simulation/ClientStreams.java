@@ -1,5 +1,8 @@
 package dev.tern.testkit.simulation;
 
+import java.util.HashSet;
+import java.util.Set;
+import dev.tern.core.NumberedKey;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.caller.UpdateStream;
@@ -21,6 +24,8 @@ final class ClientStreams {
   private final IdentityHashMap<SimClient, Numbered> byClient = new IdentityHashMap<>();
   private final Map<Told, Long> highestVersions = new HashMap<>();
 
+  private final Set<NumberedKey> sent = new HashSet<>();
+
   void call(SimClient client, Operation operation, Request request, Consumer<Answer> listener) {
     int next = byClient.size() + 1;
     Numbered stream =
@@ -36,8 +41,11 @@ final class ClientStreams {
           }
           listener.accept(answer);
         };
+    boolean fresh = NumberedKey.of(request) instanceof NumberedKey key && sent.add(key);
     if (stream.socket() == null) {
       client.caller().call(request, noting);
+    } else if (fresh) {
+      client.callFresh(request, stream.socket(), noting);
     } else {
       client.caller().call(request, stream.socket(), noting);
     }

@@ -235,7 +235,8 @@ final class ReceiptWorkload {
     int region = client.routes().region();
     if (!keyed && region != 0 && world.chance(playerShare)) {
       int player = world.random().nextInt(1, 100);
-      request = request.withIdempotencyKey(new NumberedKey(region, player, tag, 1).text());
+      NumberedKey key = tag % 4 == 0 ? new NumberedKey(region, player, tag, 1) : client.keyOfPlayer(player, tag);
+      request = request.withIdempotencyKey(key.text());
     } else if (keyed) {
       request = request.withIdempotencyKey("key-" + tag);
     }
@@ -263,7 +264,12 @@ final class ReceiptWorkload {
 
   private void call(SimClient client, TrackedUpdate update) {
     Asking asking = begin(client, update, false);
-    client.caller().call(update.request, answer -> hear(update, asking, answer));
+    Consumer<Answer> listener = answer -> hear(update, asking, answer);
+    if (update.cameBySocket(asking)) {
+      client.callFresh(update.request, client.caller().newStream(), listener);
+    } else {
+      client.caller().call(update.request, listener);
+    }
   }
 
   private Asking begin(SimClient client, TrackedUpdate update, boolean inquiry) {
@@ -283,7 +289,7 @@ final class ReceiptWorkload {
     if (TrackedUpdate.isVerdict(answer) && update.decidedIn == null && !asking.inquiry()) {
       update.decidedIn = turnover.latest(client.region().name());
     }
-    if (answer instanceof Answer.Confirmed it && !asking.inquiry()) {
+    if (answer instanceof Answer.Confirmed it && !asking.inquiry() && !update.cameBySocket(asking)) {
       boolean byOwnCopy = !update.keyed() && update.receipt != null;
       reads.told(client, update.subject, it.version(), byOwnCopy ? update.receipt.region() : 0);
     }

@@ -182,8 +182,10 @@ final class SimWorkload {
   /** Any client may stand for the gateway that the player has reconnected to. */
   private void appendAsPlayer(SimClient client, ProbedActor subject, Intent.Append append) {
     int region = client.routes().region();
+    int player = world.random().nextInt(1, PLAYERS);
+    // One key in four is an older client's, which names no page.
     String key =
-        new NumberedKey(region, world.random().nextInt(1, PLAYERS), append.tag(), 1).text();
+        (append.tag() % 4 == 0 ? new NumberedKey(region, player, append.tag(), 1) : client.keyOfPlayer(player, append.tag())).text();
     named.add(
         new Named(
             by -> !subject.multi() || by.routes().region() == region,

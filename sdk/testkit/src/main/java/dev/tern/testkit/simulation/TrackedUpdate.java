@@ -57,6 +57,13 @@ final class TrackedUpdate {
     return NumberedKey.of(request) != null;
   }
 
+  /** The first call under a key that can be pooled is a socket's, and not the client's own. */
+  boolean cameBySocket(Asking asking) {
+    return askings.getFirst().heard() == asking.heard()
+        && NumberedKey.of(request) instanceof NumberedKey key
+        && key.page() != null;
+  }
+
   /** Whether its outcome must still be kept, with a minute to spare for the asking. */
   boolean youngAt(long nowMs) {
     return nowMs - firstSentMs < 14 * 60_000;

@@ -1,5 +1,6 @@
 package dev.tern.bench.players;
 
+import dev.tern.core.Pooling;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tern.api.Instances;
 import dev.tern.api.spi.ActorMethod;
@@ -219,10 +220,12 @@ public final class PlayerClient {
         return new UUID(loop.random().nextLong(), loop.random().nextLong()).toString();
       }
       int region = connection.regionId();
-      key =
-          key == null
-              ? numbers.next(request, region)
-              : new NumberedKey(region, key.stream(), key.number(), key.floor());
+      key = key == null ? numbers.next(request, region) : key;
+      Pooling.Page page = key.page();
+      if (request.method().mayBeTentative() && (page == null || page.pool() != connection.pool())) {
+        page = new Pooling.Page(connection.pool(), connection.timeMs() / 1000);
+      }
+      key = new NumberedKey(region, key.stream(), key.number(), key.floor(), page);
       return key.text();
     }
 

@@ -1,5 +1,6 @@
 package dev.tern.bench.players;
 
+import java.util.HexFormat;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
@@ -45,6 +46,7 @@ final class PlayerConnection {
   private String token = "";
   private long renewAtMs = Long.MIN_VALUE;
   private int regionId;
+  private long pool;
   private int turn;
   private int failures;
   private long lookAtMs;
@@ -70,6 +72,10 @@ final class PlayerConnection {
   }
 
   /** The id that the node gave for its region, or 0 while none has taken the token. */
+  long pool() {
+    return pool;
+  }
+
   int regionId() {
     return regionId;
   }
@@ -159,6 +165,7 @@ final class PlayerConnection {
       }
       if (reply.has("regionId")) {
         regionId = reply.path("regionId").asInt();
+        pool = HexFormat.fromHexDigitsToLong(reply.path("pool").asText());
         listener.opened();
       }
     } else if (regionId == 0 && channel != null) {

@@ -1,0 +1,125 @@
+package dev.tern.core.caller;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Request;
+import dev.tern.core.ActorId;
+import dev.tern.core.NumberedKey;
+import dev.tern.core.Pooling;
+import dev.tern.core.call.AnswerCodec;
+import dev.tern.core.call.UpdateReceipt;
+import dev.tern.core.caller.SendOrder.Place;
+import dev.tern.core.cluster.Routes;
+import dev.tern.core.directory.Topology;
+import dev.tern.core.port.Loop;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A gateway's {@linkplain Pooling pool}. A player never sees its numbers. Nor is he told that one
+ * was lost, since his key may yet come by another way: the copy is then asked by the key.
+ */
+final class PooledUpdates {
+  /** Makes a call under its key alone, as one that may be a repeat. */
+  interface Fallback {
+    void repeat(Request request, NumberedKey key, Place place, Consumer<Answer> listener);
+  }
+
+  final NumberedUpdates numbers;
+  final Crowds crowds = new Crowds();
+
+  private final Loop loop;
+  private final Routes routes;
+  private final WatchedUpdates watched;
+  private final Fallback fallback;
+
+  PooledUpdates(
+      Loop loop, Routes routes, NumberedUpdates numbers, WatchedUpdates watched, Fallback fallback) {
+    this.loop = loop;
+    this.routes = routes;
+    this.numbers = numbers;
+    this.watched = watched;
+    this.fallback = fallback;
+  }
+
+  /** Whether to pool the first call under a key. */
+  boolean suits(ActorId actor, NumberedKey key) {
+    long nowMs = loop.millis();
+    return key.page() instanceof Pooling.Page page
+        && page.pool() == numbers.client()
+        && Pooling.Page.isOpen(page.second(), routes.dateMs(nowMs))
+        && key.region() == routes.region()
+        && routes.topology().is(key.region(), Topology.Standing.ACTIVE)
+        && crowds.add(actor, key.stream(), nowMs);
+  }
+
+  /** As {@link NumberedUpdates#number}, for a key that {@link #suits}. */
+  @Nullable PendingCall number(
+      ActorId actor,
+      Request request,
+      NumberedKey key,
+      Place place,
+      int maxSpan,
+      Consumer<Answer> listener) {
+    Answers answers = new Answers(key, place.stream, place.position.serial(), listener);
+    PendingCall call = numbers.number(actor, request, place, maxSpan, answers);
+    if (call != null) {
+      answers.unanswered = call;
+      long after = place.stream.pool(request, call.id.sequence());
+      call.key = key;
+      call.pooling = new Pooling.Key(key.id(), Objects.requireNonNull(key.page()).second(), after);
+    }
+    return call;
+  }
+
+  /** Turns what is said of a number into what its player may be told. */
+  private final class Answers implements Consumer<Answer> {
+    final NumberedKey key;
+    final UpdateStream stream;
+    final Consumer<Answer> listener;
+    final long serial;
+
+    /** The one until the update is tentative, and the other from then on. */
+    @Nullable PendingCall unanswered;
+
+    @Nullable UpdateReceipt receipt;
+
+    Answers(NumberedKey key, UpdateStream stream, long serial, Consumer<Answer> listener) {
+      this.serial = serial;
+      this.key = key;
+      this.stream = stream;
+      this.listener = listener;
+    }
+
+    @Override
+    public void accept(Answer answer) {
+      switch (answer) {
+        case Answer.Tentative it when it.receipt() instanceof UpdateReceipt ofNumber -> {
+          unanswered = null;
+          receipt = ofNumber.withId(key.id()).inPage(key.page());
+          listener.accept(it.withReceipt(receipt));
+        }
+        case Answer.Rejected it when it.lost() && receipt != null ->
+            watched.takeOver(receipt, listener);
+        case Answer.Rejected it when it.lost() -> repeat(Objects.requireNonNull(unanswered));
+        case Answer.Confirmed _, Answer.Rejected _ -> {
+          stream.decided(serial);
+          listener.accept(answer);
+        }
+        default -> listener.accept(answer);
+      }
+    }
+
+    /** A player who was refused may send the key as fresh again, and no page would be read. */
+    private void repeat(PendingCall call) {
+      fallback.repeat(
+          Objects.requireNonNull(call.request).withBornMs(call.bornMs),
+          key,
+          new Place(stream, Objects.requireNonNull(call.place).position),
+          answer -> {
+            boolean refused = answer instanceof Answer.Refused || AnswerCodec.turnedAway(answer);
+            listener.accept(refused && call.doubtful ? AnswerCodec.UNANSWERED : answer);
+          });
+    }
+  }
+}
