@@ -31,13 +31,6 @@ public sealed interface Pooling {
     /** No clock gets so far. */
     static final long MOST_SECONDS = 1L << 40;
 
-    private static final long OPEN_FOR_S = 15;
-
-    /** Whether a page may still be added to. One that all could name for long would grow too large. */
-    public static boolean isOpen(long second, long dateMs) {
-      return Math.abs(second - dateMs / 1000) <= OPEN_FOR_S;
-    }
-
     public static Page read(Input in) {
       return new Page(in.readLong(), readSecond(in));
     }

@@ -2,6 +2,10 @@ package dev.tern.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import dev.tern.testkit.cluster.SimClient;
+import dev.tern.core.NumberedKey;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.CallId;
@@ -98,13 +102,13 @@ final class RestoredOutcomesTest {
     assertThat(drill.confirm("east", since)).containsExactly(1L, 4L);
   }
 
-  @Test
-  void norForThatOfANumberedKeyAndNorDoesItsHeir() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norForThatOfANumberedKeyAndNorDoesItsHeir(boolean pooled) {
     drill.confirm("west", MultiProbeRef.Requests.append("lobby", 1, 0));
     BackupFolder backup = drill.backUp(folder, "west");
-    Request undone = numberedInTheSouth("lobby", 2);
-    Request safe = numberedInTheSouth("hall", 3);
-    Request since = numberedInTheSouth("lobby", 4);
+    Request undone = sendInTheSouth("lobby", 2, pooled);
+    Request safe = sendInTheSouth("hall", 3, pooled);
     drill.confirm("south", undone);
     drill.confirm("south", safe);
     drill.region("west").destroy();
@@ -113,6 +117,7 @@ final class RestoredOutcomesTest {
 
     assertThat(drill.call("south", undone)).hasExactlyElementsOfTypes(Answer.InDoubt.class);
     assertThat(drill.confirm("south", safe)).containsExactly(3L);
+    Request since = sendInTheSouth("lobby", 4, pooled);
     assertThat(drill.confirm("south", since)).containsExactly(1L, 4L);
     drill.cluster.nodes().forEach(SimNode::crash);
     drill.cluster.nodes().forEach(SimNode::start);
@@ -128,10 +133,17 @@ final class RestoredOutcomesTest {
     assertThat(drill.call("east", undone)).hasExactlyElementsOfTypes(Answer.InDoubt.class);
   }
 
-  private Request numberedInTheSouth(String actor, int number) {
-    int south = drill.region("south").entry().orElseThrow().id();
-    return MultiProbeRef.Requests.append(actor, number, 0)
-        .withIdempotencyKey("tern#%d.9f3c0a17b2d4e688.%d.1".formatted(south, number));
+  /** Returns the update to be confirmed, which is a repeat if it has been pooled. */
+  private Request sendInTheSouth(String actor, int number, boolean pooled) {
+    SimClient gateway = drill.client("south");
+    NumberedKey key = gateway.keyOfPlayer(7, number);
+    Request request = MultiProbeRef.Requests.append(actor, number, 0);
+    if (!pooled) {
+      return request.withIdempotencyKey(new NumberedKey(key.region(), 7, number, 1).text());
+    }
+    gateway.callFresh(request.withIdempotencyKey(key.text()), gateway.caller().newStream(), _ -> {});
+    drill.world.runForMs(1000);
+    return request.withIdempotencyKey(key.text());
   }
 
   @Test

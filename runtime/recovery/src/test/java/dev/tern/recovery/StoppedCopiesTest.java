@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.junit.jupiter.params.provider.EnumSource;
+import dev.tern.testkit.cluster.SimClient;
 import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
@@ -268,6 +270,26 @@ final class StoppedCopiesTest {
         .hasOnlyElementsOfType(Answer.Confirmed.class);
   }
 
+  @ParameterizedTest
+  @EnumSource(Stage.class)
+  void andTheKeysThatWerePooled(Stage stage) {
+    old.confirm("east", append(1));
+    SimClient gateway = old.client("east");
+    for (long tag : List.of(2L, 3L)) {
+      Request update = append(tag).withIdempotencyKey(gateway.keyOfPlayer(tag, 1).text());
+      gateway.callFresh(update, gateway.caller().newStream(), this::keepReceipt);
+    }
+
+    next.restore("east", backUp(diskAt(stage)));
+
+    assertThat(log()).containsExactly(1L, 2L, 3L);
+    assertThat(receipts)
+        .extracting(it -> ((Answer.Confirmed) inquire(it)).version())
+        .hasSize(2)
+        .isSorted()
+        .doesNotHaveDuplicates();
+  }
+
   /** The first attempt is overtaken once it has put the actor back, or has ordered the journal. */
   @ParameterizedTest
   @ValueSource(ints = {0, 100})
@@ -311,11 +333,13 @@ final class StoppedCopiesTest {
           .caller()
           .call(
               keyed ? updates[i].withIdempotencyKey("key-" + i) : updates[i],
-              answer -> {
-                if (answer instanceof Answer.Tentative it) {
-                  receipts.add(requireNonNull(it.receipt()).token());
-                }
-              });
+              this::keepReceipt);
+    }
+  }
+
+  private void keepReceipt(Answer answer) {
+    if (answer instanceof Answer.Tentative it) {
+      receipts.add(requireNonNull(it.receipt()).token());
     }
   }
 

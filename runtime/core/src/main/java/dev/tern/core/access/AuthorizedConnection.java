@@ -1,5 +1,6 @@
 package dev.tern.core.access;
 
+import dev.tern.core.Pooling;
 import dev.tern.api.Instances;
 import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.ActorType;
@@ -41,6 +42,10 @@ import org.jspecify.annotations.Nullable;
 public final class AuthorizedConnection implements CallerPeer {
   /** A verdict for an id that was forgotten is dropped, and the client asks for it in a while. */
   private static final int IDS_KEPT = 4096;
+
+  private static final Answer NO_POOL =
+      new Answer.Invalid(
+          Answer.Flaw.FORBIDDEN, "only a node may pool updates; send this one under its own key");
 
   private static final Answer NO_UPDATES =
       new Answer.Invalid(Answer.Flaw.FORBIDDEN, "no rule lets this subject update the actor");
@@ -201,6 +206,8 @@ public final class AuthorizedConnection implements CallerPeer {
     return switch (ask) {
       // Once its id is hashed with the subject, no host could tell that it had none.
       case Call it when lacksId(it) -> Call.TAKEN_FOR_A_QUERY;
+      // Its pool would be hashed too, and no repeat would find the page.
+      case Call it when it.pooling() instanceof Pooling.Key && !scope.isShared() -> NO_POOL;
       case Call it when asksForGaps(it) -> {
         Input asked = new Input(it.arguments());
         yield objectionToWatch(

@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * was lost, since his key may yet come by another way: the copy is then asked by the key.
  */
 final class PooledUpdates {
+  /** A key's second only names a page, but one that all could name for long would grow too large. */
+  private static final long MOST_SKEW_S = 15;
+
   /** Makes a call under its key alone, as one that may be a repeat. */
   interface Fallback {
     void repeat(Request request, NumberedKey key, Place place, Consumer<Answer> listener);
@@ -47,7 +50,7 @@ final class PooledUpdates {
     long nowMs = loop.millis();
     return key.page() instanceof Pooling.Page page
         && page.pool() == numbers.client()
-        && Pooling.Page.isOpen(page.second(), routes.dateMs(nowMs))
+        && Math.abs(page.second() - routes.dateMs(nowMs) / 1000) <= MOST_SKEW_S
         && key.region() == routes.region()
         && routes.topology().is(key.region(), Topology.Standing.ACTIVE)
         && crowds.add(actor, key.stream(), nowMs);

@@ -345,9 +345,7 @@ record CopyCallHandler(
 
   /** Its repeat may have come first. And an heir may have been given the pages already. */
   private boolean mayPool(Pooling.Key key) {
-    return !numbered.mayHave(key.id())
-        && !shard.sealed()
-        && Pooling.Page.isOpen(key.second(), readings.dateMs());
+    return !numbered.mayHave(key.id()) && !shard.sealed();
   }
 
   /** A socket needs no mark while its last update is here, for that has dealt with all before it. */

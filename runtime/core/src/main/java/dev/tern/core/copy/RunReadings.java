@@ -19,7 +19,6 @@ final class RunReadings {
   private boolean inSlice;
   private boolean hadRoom;
   private long wallMs = UNREAD;
-  private long dateMs = UNREAD;
   private long staleMs = UNREAD;
 
   RunReadings(
@@ -39,7 +38,6 @@ final class RunReadings {
     inSlice = true;
     hadRoom = false;
     wallMs = UNREAD;
-    dateMs = UNREAD;
     staleMs = UNREAD;
   }
 
@@ -64,14 +62,6 @@ final class RunReadings {
       wallMs = shard.host().regionClock().nowMs();
     }
     return wallMs;
-  }
-
-  /** The date of a call that is made now. */
-  long dateMs() {
-    if (!inSlice || dateMs == UNREAD) {
-      dateMs = shard.forgotten().dateMs();
-    }
-    return dateMs;
   }
 
   /** How stale the tentative view is. */

@@ -37,7 +37,8 @@ public final class SimClient {
     network.present(pass);
     this.routes = new RemoteRoutes(loop, network, region.seeds());
     this.caller = new Caller(loop, network, routes, settings);
-    caller.poolFrom(1);
+    // Only one that has no subject can stand for a gateway, which is a node.
+    caller.poolFrom(pass.identity().isAnonymous() ? 1 : Integer.MAX_VALUE);
     network.listen(Protocol.CALL, (_, message) -> caller.receive(CallMessage.read(message)));
   }
 

@@ -1,5 +1,9 @@
 package dev.tern.testkit.upgrade;
 
+import dev.tern.testkit.world.World;
+import java.util.function.Consumer;
+import java.util.Set;
+import dev.tern.api.spi.Request;
 import dev.tern.api.Instances;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
@@ -18,7 +22,9 @@ final class VaultAccount {
   private final String key;
   private final List<Long> balances = new ArrayList<>();
   private long perhapsEarned;
+  private long players;
   private boolean spoiled;
+  private boolean appliedTwice;
 
   VaultAccount(SimCluster cluster, Instances kind, String key) {
     this.cluster = cluster;
@@ -28,6 +34,10 @@ final class VaultAccount {
 
   void earn(SimClient client, boolean moving, LongConsumer confirmed) {
     perhapsEarned++;
+    if (moving && type.instances() == Instances.MULTI && client.connected()) {
+      earnAsPlayer(client, confirmed);
+      return;
+    }
     long startNanos = cluster.world().nanos();
     var request = type.request(key, "earn");
     client
@@ -43,6 +53,26 @@ final class VaultAccount {
                 perhapsEarned--;
               }
             });
+  }
+
+  /** The update is pooled, and its key is repeated later, perhaps under another build. */
+  private void earnAsPlayer(SimClient gateway, LongConsumer confirmed) {
+    Request request =
+        type.request(key, "earn").withIdempotencyKey(gateway.keyOfPlayer(++players, 1).text());
+    Set<Long> told = new HashSet<>();
+    Consumer<Answer> listener =
+        answer -> {
+          if (answer instanceof Answer.Confirmed it
+              && it.result() instanceof byte[] result
+              && told.add(new Input(result).readLong())) {
+            appliedTwice |= told.size() > 1;
+            balances.add(new Input(result).readLong());
+            confirmed.accept(balances.getLast());
+          }
+        };
+    gateway.callFresh(request, gateway.caller().newStream(), listener);
+    World world = cluster.world();
+    world.after(world.random().nextLong(20_000) * World.MS, () -> gateway.caller().call(request, listener));
   }
 
   /** A refusal speaks for one attempt, and a message that the network repeated is another. */
@@ -67,6 +97,9 @@ final class VaultAccount {
   void check() {
     if (spoiled) {
       throw new Violation("StateStaysReadable", this + " confirmed a state that it cannot load");
+    }
+    if (appliedTwice) {
+      throw new Violation("GoldIsKept", this + " confirmed two balances under one key");
     }
     if (new HashSet<>(balances).size() < balances.size()
         || balances.stream().anyMatch(it -> it < 1 || it > perhapsEarned)) {

@@ -1,5 +1,8 @@
 package dev.tern.simulator.standby;
 
+import dev.tern.testkit.cluster.SimClient;
+import dev.tern.core.Pooling;
+import dev.tern.core.NumberedKey;
 import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
@@ -74,12 +77,16 @@ final class MixedWorkload {
 
   private void post(SimRegion region) {
     long tag = keyed.size() + 1L;
+    SimClient gateway = StandbyCluster.clientOf(region);
+    // One key in four is an older client's, which names no page.
+    Pooling.Page page = tag % 4 == 0 ? null : gateway.keyOfPlayer(0, tag).page();
+    NumberedKey key =
+        new NumberedKey(region.entry().orElseThrow().id(), 0x9f3c0a17b2d4e688L, tag, 1, page);
     Request request =
         MultiProbeRef.Requests.append("lobby-" + world.random().nextInt(LOBBIES), tag, 0)
-            .withIdempotencyKey(
-                "tern#%d.9f3c0a17b2d4e688.%d.1".formatted(region.entry().orElseThrow().id(), tag));
+            .withIdempotencyKey(key.text());
     keyed.add(new Keyed(region.name(), request, tag));
-    send(region, request);
+    gateway.callFresh(request, gateway.caller().newStream(), _ -> {});
   }
 
   private String anyMerchant() {
