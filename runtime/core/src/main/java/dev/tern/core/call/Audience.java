@@ -8,7 +8,7 @@ import dev.tern.api.spi.Output;
  *
  * @param first who has watched it longest, as the quarantine names him; empty with no token
  * @param hasOthers whether anybody else watches it too
- * @param silentMs 0 while any of them shows life; otherwise how long ago the last one did
+ * @param silentMs how long ago any of them last showed life; 0 if one of them is not pinged
  */
 public record Audience(String first, boolean hasOthers, int silentMs) {
   public static final Audience UNNAMED = of("");

@@ -56,8 +56,11 @@ final class CallCodec {
         it.mark().write(out);
         it.place().write(out.writeVarLong(it.askedMs()));
       }
-      case Unwatch it -> it.place().write(out.writeByte(22).writeLong(it.watch()));
-      case Renew it -> it.place().write(out.writeByte(23));
+      case Unwatch it -> it.place().write(out.writeByte(22).writeLong(it.watch()).writeVarLong(it.silentMs()));
+      case Renew it -> {
+ it.silences().write(out.writeByte(23));
+ it.place().write(out);
+ }
       case Renewed it -> it.place().write(out.writeByte(24));
       case RollCall it -> {
         writeIds(it.holds(), out.writeByte(25));
@@ -116,8 +119,8 @@ final class CallCodec {
               WatchCursor.read(in),
               in.readVarLong(),
               LeasePlace.read(in));
-      case 22 -> new Unwatch(in.readLong(), LeasePlace.read(in));
-      case 23 -> new Renew(LeasePlace.read(in));
+      case 22 -> new Unwatch(in.readLong(), in.readVarInt(), LeasePlace.read(in));
+      case 23 -> new Renew(Silences.read(in), LeasePlace.read(in));
       case 24 -> new Renewed(LeasePlace.read(in));
       case 25 -> {
         List<Long> holds = in.readList(Input::readLong);

@@ -13,7 +13,7 @@ public record LeasePlace(long lease, long number) {
   /** Of what passes between regions, or never reached a host. */
   public static final LeasePlace NONE = new LeasePlace(0, 0);
 
-  /** How often a lease is renewed. One that a renewal does not confirm is replaced at the next. */
+  /** A lease is renewed at least so often, and replaced if that is not confirmed as soon. */
   public static final long RENEW_MS = 2500;
 
   public static final long ROUND_MS = 125;

@@ -117,8 +117,7 @@ final class ClientWatches {
   void leave(HostLease lease, SharedWatch shared) {
     if (!lease.hasEnded()) {
       pacer.charge();
-      lease.unwatch(shared.id);
-      lease.watches.remove(shared);
+      lease.unwatch(shared);
       if (lease.watches.isEmpty()) {
         end(lease);
       }

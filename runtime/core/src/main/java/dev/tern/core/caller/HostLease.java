@@ -2,10 +2,14 @@ package dev.tern.core.caller;
 
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.call.LeasePlace;
+import dev.tern.core.call.Silences;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Peer;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -25,9 +29,16 @@ final class HostLease {
     ENDED
   }
 
+  /** For the answer to a renewal. Timers fall due up to a round early. */
+  private static final long PATIENCE_MS = LeasePlace.RENEW_MS - 2 * LeasePlace.ROUND_MS;
+
   final long id;
   final Address host;
   final Set<SharedWatch> watches = new LinkedHashSet<>();
+
+  /** Those of them whose clients are pinged. */
+  private final Long2ObjectOpenHashMap<SharedWatch> pinged = new Long2ObjectOpenHashMap<>(0);
+
   private final Loop loop;
   private final Peer peer;
   private final Consumer<HostLease> lapsed;
@@ -35,6 +46,8 @@ final class HostLease {
   private long sent;
   private long received;
   private Loop.Timer renewal;
+  private long renewalDueMs;
+  private long renewingSinceMs;
 
   HostLease(Loop loop, Address host, Peer peer, Consumer<HostLease> lapsed) {
     this.id = loop.random().nextLong();
@@ -56,9 +69,20 @@ final class HostLease {
     return left;
   }
 
+  /** Says that the renewals must tell how long a watch's clients have been silent. */
+  void tellSilenceOf(SharedWatch shared) {
+    pinged.put(shared.id, shared);
+    if (!hasEnded() && renewalDueMs > loop.millis() + Silences.RENEW_MS) {
+      renewal.cancel();
+      renewal = renewLater();
+    }
+  }
+
   /** If this is dropped, the host finds the gap. */
-  void unwatch(long watch) {
-    peer.send(new CallMessage.Unwatch(watch, new LeasePlace(id, ++sent)));
+  void unwatch(SharedWatch shared) {
+    watches.remove(shared);
+    pinged.remove(shared.id);
+    peer.send(new CallMessage.Unwatch(shared.id, shared.silentMs(loop.millis()), new LeasePlace(id, ++sent)));
   }
 
   void take(LeasePlace place) {
@@ -80,16 +104,35 @@ final class HostLease {
   }
 
   private void renew() {
+    long nowMs = loop.millis();
     if (state == State.SOUND) {
       state = State.RENEWING;
-      renewal = renewLater();
-      var _ = trySend(CallMessage.Renew::new);
-    } else {
+      renewingSinceMs = nowMs;
+    } else if (state == State.BROKEN || nowMs - renewingSinceMs > PATIENCE_MS) {
       lapsed.accept(this);
+      return;
     }
+    renewal = renewLater();
+    var _ = trySend(place -> new CallMessage.Renew(silences(nowMs), place));
+  }
+
+  private Silences silences(long nowMs) {
+    int longestMs = 0;
+    List<Silences.Late> late = new ArrayList<>();
+    for (SharedWatch shared : pinged.values()) {
+      int silentMs = shared.silentMs(nowMs);
+      if (silentMs > Silences.LATE_MS) {
+        late.add(new Silences.Late(shared.id, silentMs));
+      } else {
+        longestMs = Math.max(longestMs, silentMs);
+      }
+    }
+    return new Silences(longestMs, late);
   }
 
   private Loop.Timer renewLater() {
-    return loop.schedule(LeasePlace.inRoundsNanos(LeasePlace.RENEW_MS, loop.nanos()), this::renew);
+    long delayMs = pinged.isEmpty() ? LeasePlace.RENEW_MS : Silences.RENEW_MS;
+    renewalDueMs = loop.millis() + delayMs;
+    return loop.schedule(LeasePlace.inRoundsNanos(delayMs, loop.nanos()), this::renew);
   }
 }

@@ -8,6 +8,7 @@ import dev.tern.core.call.Audience;
 import dev.tern.core.call.CallMessage.Await;
 import dev.tern.core.call.CallMessage.Change;
 import dev.tern.core.call.LeasePlace;
+import dev.tern.core.call.Silences;
 import dev.tern.core.call.WatchCursor;
 import dev.tern.core.call.WatchKey;
 import dev.tern.core.data.StateQuery;
@@ -28,9 +29,6 @@ final class SharedWatch implements UpkeepPacer.Asker {
 
   /** For a host whose build lacks the query, as in an upgrade, or whose copy is behind. */
   private static final long SLOW_RETRY_MS = 1000;
-
-  /** A gateway pings every 4 s, and dates a sign of life up to that much earlier. */
-  private static final long SILENT_AFTER_MS = 8300;
 
   private static final long REST_ROUND_MS = 10;
 
@@ -60,14 +58,11 @@ final class SharedWatch implements UpkeepPacer.Asker {
   /** How many listeners each caller has, the earliest first. */
   private final SequencedMap<String, Integer> callers = new LinkedHashMap<>(2);
 
-  private int showingLife;
-  private long aliveAtMs = Long.MIN_VALUE;
+  /** How many listeners count as alive for as long as they listen. */
+  private int unpinged;
 
-  /** When the last listener that was not silent stopped listening. */
-  private long goneAtMs = Long.MIN_VALUE;
-
-  private boolean toldSilent;
-  private Loop.@Nullable Timer lifeCheck;
+  /** The last sign of life of the others, and of those who have gone. */
+  private long aliveAtMs = Long.MIN_VALUE / 2;
 
   private final long beganAtMs;
 
@@ -97,59 +92,38 @@ final class SharedWatch implements UpkeepPacer.Asker {
       // The host must no longer take the question for one player's own.
       awaitAfterMs(0);
     }
-    reviewLife();
+    tellIfBack();
+    unpinged++;
   }
 
   void noteLife(WatchListener listener, long atMs) {
-    if (audience.contains(listener)) {
-      showingLife += listener.showsLife ? 0 : 1;
+    if (!audience.contains(listener)) {
+      return;
+    }
+    tellIfBack();
+    aliveAtMs = Math.max(aliveAtMs, atMs);
+    if (!listener.showsLife) {
       listener.showsLife = true;
-      listener.aliveAtMs = Math.max(listener.aliveAtMs, atMs);
-      aliveAtMs = Math.max(aliveAtMs, atMs);
-      reviewLife();
+      unpinged--;
+      tellSilence();
     }
   }
 
-  /** If only silent ones are left, the host is told of that at once. */
-  private void noteGone(WatchListener listener) {
-    if (!isSilent(listener)) {
-      goneAtMs = loop.millis();
-    }
-    if (audience.stream().allMatch(this::isSilent)) {
-      aliveAtMs = audience.stream().mapToLong(it -> it.aliveAtMs).max().orElseThrow();
-    }
-  }
-
-  private boolean isSilent(WatchListener listener) {
-    return listener.showsLife && loop.millis() - listener.aliveAtMs >= SILENT_AFTER_MS;
-  }
-
-  /** The host is told only when all have fallen silent, and when one has come back to life. */
-  private void reviewLife() {
-    boolean silent = silentMs() > 0;
-    if (silent != toldSilent) {
+  /** One whom the host may have given up does not wait for the next renewal. */
+  private void tellIfBack() {
+    if (lease != null && silentMs(loop.millis()) > Silences.GONE_MS) {
       awaitAfterMs(0);
     }
-    if (!silent && lifeCheck == null && showingLife == audience.size()) {
-      long leftMs = aliveAtMs + SILENT_AFTER_MS - loop.millis();
-      lifeCheck =
-          loop.schedule(
-              LeasePlace.inRoundsNanos(leftMs + LeasePlace.ROUND_MS, loop.nanos()),
-              () -> {
-                lifeCheck = null;
-                reviewLife();
-              });
+  }
+
+  private void tellSilence() {
+    if (lease != null && unpinged < audience.size()) {
+      lease.tellSilenceOf(this);
     }
   }
 
-  private int silentMs() {
-    if (showingLife < audience.size()) {
-      return 0;
-    }
-    long nowMs = loop.millis();
-    return nowMs - aliveAtMs < SILENT_AFTER_MS
-        ? 0
-        : Math.clamp(nowMs - Math.max(aliveAtMs, goneAtMs), 1, Integer.MAX_VALUE);
+  int silentMs(long nowMs) {
+    return unpinged > 0 ? 0 : Math.clamp(nowMs - aliveAtMs, 0, Integer.MAX_VALUE);
   }
 
   long ageMs() {
@@ -287,14 +261,14 @@ final class SharedWatch implements UpkeepPacer.Asker {
       leaveLease();
       lease = all.leaseWith(host);
       lease.watches.add(this);
+      tellSilence();
       used = Await.WINDOW;
     }
-    Audience who = new Audience(callers.firstEntry().getKey(), callers.size() > 1, silentMs());
+    Audience who = new Audience(callers.firstEntry().getKey(), callers.size() > 1, silentMs(loop.millis()));
     if (!lease.trySend(place -> new Await(id, question, seen, who, ageMs(), used, place))) {
       return false;
     }
     used = 0;
-    toldSilent = who.silentMs() > 0;
     return true;
   }
 
@@ -372,7 +346,10 @@ final class SharedWatch implements UpkeepPacer.Asker {
     all.listenerLeft();
     ready.remove(listener);
     cancel(listener.restEnd);
-    showingLife -= listener.showsLife ? 1 : 0;
+    if (!listener.showsLife) {
+      unpinged--;
+      aliveAtMs = loop.millis();
+    }
     if (callers.computeIfPresent(listener.caller, (_, count) -> count == 1 ? null : count - 1)
             == null
         && callers.size() == 1) {
@@ -381,12 +358,8 @@ final class SharedWatch implements UpkeepPacer.Asker {
     }
     if (audience.isEmpty()) {
       cancel(retry);
-      cancel(lifeCheck);
       leaveLease();
       all.remove(this, latestBytes());
-    } else {
-      noteGone(listener);
-      reviewLife();
     }
   }
 

@@ -22,8 +22,6 @@ final class WatchListener implements OpenWatch {
   /** If not, it counts as alive for as long as it listens. */
   boolean showsLife;
 
-  long aliveAtMs = Long.MIN_VALUE;
-
   /** For how long it wants no value after each. */
   long restMs;
 

@@ -4,12 +4,14 @@ import dev.tern.core.call.CallMessage;
 import dev.tern.core.call.CallMessage.Await;
 import dev.tern.core.call.CallMessage.Change;
 import dev.tern.core.call.LeasePlace;
-import dev.tern.core.effects.PresenceHolds;
+import dev.tern.core.call.Silences;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Peer;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -20,17 +22,23 @@ import org.jspecify.annotations.Nullable;
  * <p>A renewal is confirmed only while every message of the lease has come, once and in order, and
  * each of its watches is in its shard. Otherwise the caller starts another lease, and asks for all
  * its watches again. So both ends agree on what is watched, or soon will.
+ *
+ * <p>Who has fallen silent is judged here, by the {@link Silences} of the renewals. So it makes no
+ * difference whether a client falls silent, or its gateway, or one after the other.
  */
 public final class CallerLeases {
   private static final long SWEEP_MS = 500;
 
-  /** A watch that is closed counts as silent for this long, so that {@code left} is never late. */
+  /** A watch that is closed counts as silent for at least this long, so that {@code left} is never late. */
   private static final long GOODBYE_MS = 1000;
 
   private final Loop loop;
 
   /** The longest unrenewed comes first. None is empty. */
   private final Long2ObjectLinkedOpenHashMap<Lease> leases = new Long2ObjectLinkedOpenHashMap<>();
+
+  /** The leases that have late watchers. */
+  private final Set<Lease> withLate = new LinkedHashSet<>();
 
   private boolean sweeping;
 
@@ -54,6 +62,7 @@ public final class CallerLeases {
         replaced.close();
       }
     }
+    watcher.noteSilence(await.audience().silentMs());
     lease.entering++;
     Leased asking = watcher;
     return topics -> asking.enter(topics, await);
@@ -63,7 +72,7 @@ public final class CallerLeases {
     if (leases.get(unwatch.place().lease()) instanceof Lease lease) {
       lease.take(from, unwatch.place());
       if (lease.watchers.get(unwatch.watch()) instanceof Leased watcher) {
-        watcher.close();
+        watcher.leave(loop.millis() - Math.max(unwatch.silentMs(), GOODBYE_MS));
       }
     }
   }
@@ -78,10 +87,7 @@ public final class CallerLeases {
       leases.getAndMoveToLast(lease.id);
       lease.renewedAtMs = loop.millis();
       from.send(new CallMessage.Renewed(lease.nextPlace()));
-      if (lease.silent) {
-        lease.silent = false;
-        lease.reviewPresence();
-      }
+      lease.take(renew.silences());
     }
   }
 
@@ -96,22 +102,27 @@ public final class CallerLeases {
     long nowMs = loop.millis();
     List<Lease> unrenewed = new ArrayList<>();
     for (Lease lease : leases.values()) {
-      if (nowMs - lease.renewedAtMs <= PresenceHolds.SILENCE_MS) {
+      if (nowMs - lease.renewedAtMs <= Silences.GONE_MS - Silences.LATE_MS) {
         break;
       }
       unrenewed.add(lease);
     }
     for (Lease lease : unrenewed) {
-      if (!lease.silent) {
-        lease.silent = true;
-        lease.reviewPresence();
-      }
+      lease.review();
       if (nowMs - lease.renewedAtMs > Await.FORGOTTEN_AFTER_MS) {
         List.copyOf(lease.watchers.values()).forEach(Leased::close);
       }
     }
+    for (Lease lease : List.copyOf(withLate)) {
+      List.copyOf(lease.late).forEach(Leased::review);
+    }
+    withLate.removeIf(it -> it.late.isEmpty());
     sweeping = false;
     sweepLater();
+  }
+
+  private boolean isTooOld(long aliveAtMs) {
+    return loop.millis() - aliveAtMs > Silences.GONE_MS;
   }
 
   private final class Lease {
@@ -128,7 +139,12 @@ public final class CallerLeases {
     /** Whether the caller may believe in other watches than these. That is never undone. */
     boolean broken;
 
-    /** Whether it has gone unrenewed for so long that nobody is present by it. */
+    /** All its watchers showed life at this time or later, but for those who are late. */
+    long aliveAtMs = renewedAtMs;
+
+    final Set<Leased> late = new LinkedHashSet<>(0);
+
+    /** Whether that is too long ago. */
     boolean silent;
 
     Lease(long id, Peer caller) {
@@ -145,17 +161,34 @@ public final class CallerLeases {
       return new LeasePlace(id, ++sent);
     }
 
-    void reviewPresence() {
-      for (Leased watcher : List.copyOf(watchers.values())) {
-        if (watcher.topic != null) {
-          watcher.topic.reviewPresence(watcher);
+    void take(Silences silences) {
+      aliveAtMs = loop.millis() - silences.longestMs();
+      List<Leased> wereLate = List.copyOf(late);
+      late.clear();
+      for (Silences.Late it : silences.late()) {
+        if (watchers.get(it.watch()) instanceof Leased watcher) {
+          watcher.noteSilence(it.silentMs());
         }
+      }
+      wereLate.forEach(Leased::review);
+      review();
+    }
+
+    void review() {
+      if (silent != isTooOld(aliveAtMs)) {
+        silent = !silent;
+        List.copyOf(watchers.values()).forEach(Leased::review);
       }
     }
   }
 
   private final class Leased extends Watcher {
     final Lease lease;
+
+    /** The last sign of life that was told of this watcher alone. */
+    private long toldAliveAtMs;
+
+    private boolean present;
 
     Leased(Lease lease, Await first) {
       super(first);
@@ -165,6 +198,7 @@ public final class CallerLeases {
     void enter(@Nullable StandingQueries topics, Await await) {
       if (lease.watchers.get(id) == this) {
         if (topics != null) {
+          present = showsLife();
           topics.await(this, await, await.audience());
         } else {
           send(Change.ending(id, StandingQueries.NOT_HERE));
@@ -174,8 +208,29 @@ public final class CallerLeases {
       lease.entering--;
     }
 
+    void noteSilence(int silentMs) {
+      toldAliveAtMs = loop.millis() - silentMs;
+      if (silentMs > 0) {
+        lease.late.add(this);
+        withLate.add(lease);
+      }
+    }
+
+    void review() {
+      if (present != showsLife()) {
+        present = !present;
+        if (topic != null) {
+          topic.reviewPresence(this);
+        }
+      }
+    }
+
+    private boolean showsLife() {
+      return !lease.silent && !isTooOld(aliveAtMs());
+    }
+
     void close() {
-      leave(isPresent() ? loop.millis() - GOODBYE_MS : aliveAtMs());
+      leave(aliveAtMs());
     }
 
     @Override
@@ -185,6 +240,7 @@ public final class CallerLeases {
 
     @Override
     void dropped() {
+      lease.late.remove(this);
       if (lease.watchers.remove(id, this) && lease.watchers.isEmpty()) {
         leases.remove(lease.id, lease);
       }
@@ -199,14 +255,12 @@ public final class CallerLeases {
 
     @Override
     boolean isPresent() {
-      return !lease.silent && audience != null && audience.silentMs() == 0;
+      return present;
     }
 
     @Override
     long aliveAtMs() {
-      return audience != null && audience.silentMs() == 0
-          ? Math.max(lease.renewedAtMs, heardAtMs)
-          : super.aliveAtMs();
+      return lease.late.contains(this) ? toldAliveAtMs : Math.max(toldAliveAtMs, lease.aliveAtMs);
     }
   }
 }

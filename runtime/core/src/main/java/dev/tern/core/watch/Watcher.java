@@ -48,9 +48,9 @@ abstract class Watcher {
     return false;
   }
 
-  /** The last sign of life of its clients, if it is not present. */
+  /** The last sign of life of its clients. */
   long aliveAtMs() {
-    return audience == null ? Long.MIN_VALUE : heardAtMs - audience.silentMs();
+    return Long.MIN_VALUE;
   }
 
   final void end(Change ending) {

@@ -24,11 +24,7 @@ final class PlayedRoom {
     /** When it was closed, or its player or his gateway fell silent. */
     long endedMs = OPEN;
 
-    /** For a player who fell silent, by when his gateway has said so. */
-    long noticedMs;
-
-    /** When that gateway died, if it may not have said so yet. */
-    long untoldAtMs;
+    boolean fellSilent;
 
     Visit(String player, SimRegion from, long beganMs, Runnable close) {
       this.player = player;
@@ -40,7 +36,7 @@ final class PlayedRoom {
     @Override
     public String toString() {
       return "%s in %s from %d to %d%s"
-          .formatted(player, from.name(), beganMs, endedMs, noticedMs == 0 ? "" : ", silent");
+          .formatted(player, from.name(), beganMs, endedMs, fellSilent ? ", silent" : "");
     }
 
     boolean hasEnded() {

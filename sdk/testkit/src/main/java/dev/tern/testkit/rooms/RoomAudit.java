@@ -88,9 +88,8 @@ record RoomAudit(PlayedRoom room, List<Happening> log, List<Trouble> troubles, l
         "it was paid at " + paid + " for " + dueMs);
   }
 
-  /** But for the open bug C9001, this would count from the end of every visit. */
   private static long goneByMs(PlayedRoom.Visit visit) {
-    return Math.max(visit.endedMs, visit.untoldAtMs) + 12_000 + SLACK_MS;
+    return visit.endedMs + 12_000 + SLACK_MS;
   }
 
   /** No fault excuses the leave of one who watches in the actor's own region. */

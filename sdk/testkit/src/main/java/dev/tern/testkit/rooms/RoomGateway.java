@@ -1,5 +1,6 @@
 package dev.tern.testkit.rooms;
 
+import dev.tern.core.call.Silences;
 import dev.tern.core.caller.CallerSettings;
 import dev.tern.core.caller.OpenWatch;
 import dev.tern.core.port.Loop;
@@ -11,7 +12,8 @@ import java.util.Map;
 
 /** Stands for a node that holds players' sockets, and pings each as a real one does. */
 final class RoomGateway {
-  static final long PING_MS = 4000;
+  /** The longest that a ping and its answer may take, if he is to have 7 s to come back. */
+  private static final long PING_MS = Silences.LATE_MS;
 
   final SimRegion region;
   private final SimClient client;

@@ -167,7 +167,7 @@ public final class RoomSimulation {
     if (playing && !visit.hasEnded()) {
       world.count("rooms: a player fell silent");
       visit.endedMs = nowMs();
-      visit.noticedMs = nowMs() + 2 * RoomGateway.PING_MS + 500;
+      visit.fellSilent = true;
     }
   }
 
@@ -185,7 +185,6 @@ public final class RoomSimulation {
                     () -> attendThrough(any(gateways), room, visit.player));
               }
               visit.endedMs = Math.min(visit.endedMs, nowMs());
-              visit.untoldAtMs = visit.noticedMs > nowMs() ? nowMs() : visit.untoldAtMs;
             });
   }
 

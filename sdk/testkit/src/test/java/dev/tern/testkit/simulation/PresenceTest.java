@@ -25,15 +25,17 @@ import dev.tern.testkit.probe.SingleProbeType;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Who is present at an inn in the west, through faults and beside players who misbehave. */
 final class PresenceTest {
@@ -185,12 +187,43 @@ final class PresenceTest {
   }
 
   @Test
-  @ExpectedToFail("C9001")
   void orThoughHisGatewayDiesThen() {
     fallSilent().process().kill();
     scenario.world.runForMs(4500);
 
     assertThat(history()).isEqualTo(List.of("ana came", "ana left"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"900, true", "3900, true", "5500, true", "3900, false", "7000, false"})
+  void whenAGatewayGoesOnlyThoseWhoHadAnsweredHaveSevenSecondsMore(int afterMs, boolean dies) {
+    SimClient gateway = scenario.newClientInWest();
+    Loop loop = gateway.process().newLoop();
+    List<OpenWatch> watches = new ArrayList<>();
+    for (String name : List.of("ana", "bo")) {
+      watches.add((OpenWatch) gateway.caller().watch(InnRef.Requests.attend("inn", name), _ -> {}));
+      watches.getLast().wasAliveAt(loop.millis());
+      scenario.world.runForMs(50);
+    }
+    loop.scheduleMs(3900, () -> watches.getLast().wasAliveAt(loop.millis()));
+    scenario.world.runForMs(afterMs);
+
+    if (dies) {
+      gateway.process().kill();
+    } else {
+      watches.forEach(Runnable::run);
+    }
+
+    long goneAtMs = scenario.world.millis();
+    Map<Object, Long> seenAfterMs = new HashMap<>();
+    while (scenario.world.millis() < goneAtMs + 12_200) {
+      for (Object it : (List<?>) history()) {
+        seenAfterMs.putIfAbsent(it, scenario.world.millis() - goneAtMs);
+      }
+      scenario.world.runForMs(50);
+    }
+    assertThat(seenAfterMs.get("ana left")).isLessThan(12_100L - afterMs);
+    assertThat(seenAfterMs.get("bo left")).isBetween(7000L, 12_100L);
   }
 
   /** Returns her gateway, 8 s after her last sign of life. */

@@ -6,6 +6,7 @@ import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.call.LeasePlace;
+import dev.tern.core.call.Silences;
 import dev.tern.core.call.WatchCursor;
 import dev.tern.core.call.WatchKey;
 import dev.tern.core.directory.Location;
@@ -59,7 +60,8 @@ final class MessagesFuzzTest {
             0, List.of(), List.of(new ShardMessage.Moved(actor, new Location(1, 2))));
     return Stream.of(
         new CallMessage.Await(1, question, mark),
-        new CallMessage.Unwatch(1, new LeasePlace(2, 3)),
+        new CallMessage.Unwatch(1, 4, new LeasePlace(2, 3)),
+ new CallMessage.Renew(new Silences(4, List.of(new Silences.Late(1, 5000))), new LeasePlace(2, 3)),
         new CallMessage.RollCall(List.of(1L), List.of(2L), List.of(3L)),
         new CallMessage.Change(1, new Answer.Confirmed(1, new byte[1]), mark),
         new RecoveryMessage.Request(1, 1, actor.shard(), new RecoveryRequest.Install(1, pointers)),
