@@ -85,6 +85,32 @@ final class ForgottenTaskTest {
     assertCalleesUpdatedOnce(drill);
   }
 
+  /** G162. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norIfOldDisksOfTheDirectoryLackOnlyThatName(boolean afterTheRestore) {
+    BackupFolder backup = drill.backUp(folder, "west");
+    drill.world.runForMs(3000);
+    long copiedNanos = drill.world.nanos();
+    Request task = relay("ana", 10).withIdempotencyKey("once");
+    assertConfirmed(drill.call("west", task));
+    drill.region("west").destroy();
+    if (!afterTheRestore) {
+      drill.cluster.directory().goBackTo(copiedNanos);
+      drill.world.runForMs(5000);
+    }
+    drill.declareLost("west");
+    drill.restore("south", backup);
+    drill.world.runForMs(3000);
+    if (afterTheRestore) {
+      drill.cluster.directory().goBackTo(copiedNanos);
+    }
+    drill.world.runForMs(5000);
+
+    assertForgotten(drill.call("east", task));
+    assertCalleesUpdatedOnce(drill);
+  }
+
   @Test
   void norDoesOneWhoseActorStartsAfreshAtTheHeirOfALeavingHeir() {
     Request task = relay(drill.client("west").caller().mintKey(), 10).withIdempotencyKey("once");

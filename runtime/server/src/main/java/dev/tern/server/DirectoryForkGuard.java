@@ -16,6 +16,11 @@ record DirectoryForkGuard(@Nullable StoreNode store) {
   private static final String EVIDENCE =
       "it ran a second directory on old disks, whose names can be granted again, and the other regions hold the true history";
 
+  /** Any thread may ask. */
+  boolean isFound() {
+    return store != null && store.ranSecondDirectory();
+  }
+
   /** Call it on a host's loop, in the turn in which the host starts. */
   void stopOnceFound(Endpoint loop, RollbackState trust) {
     onceFound(loop, () -> trust.ranApart(EVIDENCE));
@@ -28,7 +33,7 @@ record DirectoryForkGuard(@Nullable StoreNode store) {
 
   private void onceFound(Endpoint loop, Runnable repeated) {
     if (store != null) {
-      if (store.ranSecondDirectory()) {
+      if (isFound()) {
         repeated.run();
       }
       loop.scheduleMs(POLL_MS, () -> onceFound(loop, repeated));

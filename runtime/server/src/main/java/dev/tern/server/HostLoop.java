@@ -70,6 +70,7 @@ record HostLoop(
             config.formerRegions(),
             config.standby().atFounding());
     Membership membership = new Membership(loop, loop, store, stores.directory(), place);
+    stores.silenceOnce(second::isFound);
     stores.expectRegions(() -> membership.topology().regions().size());
     HostSettings settings =
         HostSettings.defaults(config.host().memoryBytes() / config.host().loops())

@@ -104,7 +104,7 @@ public final class NodeMain {
   }
 
   /**
-   * Only {@code store.seeds}, {@code store.directory} and {@code standby.http_ports} are read again
+   * Only {@code store.seeds}, {@code store.directory}, {@code store.rejoins} and {@code standby.http_ports} are read again
    * while the node runs.
    */
   private static void followSeeds(Path configFile, TernNode node) {

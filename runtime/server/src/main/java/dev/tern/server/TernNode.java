@@ -213,6 +213,11 @@ public final class TernNode implements AutoCloseable {
     identity.nameDirectory(nodes);
   }
 
+  /** The same of {@code store.rejoins}. */
+  public void nameStoreRejoins(int count) {
+    identity.nameRejoins(count);
+  }
+
   /** Waits for an answer, which a node that has stopped by itself would never give. */
   private <T> T ask(CompletableFuture<T> question) {
     CompletableFuture.anyOf(question, refusal).join();
@@ -269,6 +274,7 @@ public final class TernNode implements AutoCloseable {
   void reconfigure(NodeConfig latest) {
     nameStoreSeeds(latest.store().seeds());
     nameStoreDirectory(latest.store().directory());
+    nameStoreRejoins(latest.store().rejoins());
     standby.guests().reconfigure(latest);
   }
 

@@ -49,6 +49,8 @@ class ForeignDiskIT {
     for (String node : EAST) {
       Files.move(folder.resolve(node), folder.resolve(node + "-before"));
     }
+    Map<String, Object> rejoin = Map.of("store.directory", both, "store.rejoins", 1);
+    nodes.get("west-1").reconfigure(configOf("west-1", rejoin));
     found(EAST);
     append("east-1", "new", "after the rejoin");
 

@@ -10,7 +10,7 @@ import dev.tern.core.port.Result;
  * @param location the entry that stands
  * @param position to be stored with an actor that is created on this answer. It is {@link
  *     ClaimPosition#NONE} while the directory is being checked: the location is then only a hint.
- * @param forgetful whether the directory has ever been shown to have lost names. The regions cannot
+ * @param forgetful whether the directory may have lost names. The regions cannot
  *     give back those of actors that died with a lost region, so a free name may be one of them.
  */
 public record Claim(Location location, ClaimPosition position, boolean forgetful) {

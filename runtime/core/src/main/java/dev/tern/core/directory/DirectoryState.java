@@ -172,8 +172,15 @@ public record DirectoryState(Rows rows) {
     }
   }
 
+  /** A region that is lost before it has answered may take names with it that this log lacks. */
   private void install(Topology next) {
-    rows.put(rows.check().afterInstalling(rows.topology(), next));
+    Topology standing = rows.topology();
+    if (next.regions().stream()
+        .anyMatch(
+            it -> it.standing().lost() && !standing.gone(it.id()) && rows.check().awaits(it.id()))) {
+      rows.markForgetful();
+    }
+    rows.put(rows.check().afterInstalling(standing, next));
     rows.put(next);
   }
 

@@ -19,6 +19,7 @@ public record StoreConfig(
     List<Address> seeds,
     int groups,
     List<Address> directory,
+    int rejoins,
     long memoryBytes,
     long replaceAfterMs,
     long snapshotLogBytes,
@@ -55,6 +56,7 @@ public record StoreConfig(
         settings.list("store.seeds", List.of(), seed -> ValueParsers.addressIn(region, seed)),
         settings.number("store.groups", 1, 1, Limits.SHARDS),
         directory,
+        settings.number("store.rejoins", 0, 0, Integer.MAX_VALUE),
         (long) memoryMib << 20,
         settings.number("store.replace_after_s", 300, 1, 31_536_000) * 1000L,
         (long) settings.number("store.snapshot_log_mib", snapshotLogMib, 1, 1 << 20) << 20,
@@ -121,6 +123,7 @@ public record StoreConfig(
         itsSeeds,
         itsGroups,
         nodes(),
+        0,
         guestMemoryBytes(),
         replaceAfterMs,
         snapshotLogBytes,
@@ -134,6 +137,7 @@ public record StoreConfig(
   public StoreSettings settingsOf(Node self) {
     return StoreSettings.defaults(self, founders, groups, directory, memoryBytes)
         .withSeeds(seeds)
+.withRejoins(rejoins)
         .withReplaceAfterMs(replaceAfterMs)
         .withSnapshotLogBytes(snapshotLogBytes)
         .withWritePath(writePath)

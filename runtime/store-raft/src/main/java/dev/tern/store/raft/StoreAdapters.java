@@ -20,6 +20,7 @@ import dev.tern.store.raft.wire.StoreMessage;
 import dev.tern.store.raft.wire.StoreMessage.ToCaller;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -91,6 +92,11 @@ public final class StoreAdapters {
   /** No answer is then taken from a directory that knows fewer regions than this count. */
   public void expectRegions(IntSupplier count) {
     directory.expectRegions(count);
+  }
+
+  /** The directory's check then gets no answer once this says so. */
+  public void silenceOnce(BooleanSupplier ranSecondDirectory) {
+    directory.silenceOnce(ranSecondDirectory);
   }
 
   /** The store nodes of this region that this loop has heard of. Nothing is sent. */

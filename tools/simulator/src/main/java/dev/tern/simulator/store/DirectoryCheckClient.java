@@ -9,13 +9,12 @@ import dev.tern.core.directory.DirectoryCheck;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Result;
-import dev.tern.store.raft.StoreNode;
 import java.util.List;
 import java.util.Map;
 
 /** Answers the directory's check for a node's region, as that region's hosts would. */
 record DirectoryCheckClient(
-    StoreCluster cluster, StoreNode node, String region, Loop loop, Directory directory) {
+    StoreCluster cluster, String region, Loop loop, Directory directory) {
   private static final int POLL_MS = 500;
 
   void poll() {
@@ -42,9 +41,7 @@ record DirectoryCheckClient(
 
   private void refill(DirectoryCheck check, int id, Topology topology) {
     cluster.answersBegun.merge(region, 1, Integer::sum);
-    // The hosts of a region that has run a second directory stop, and give no names.
-    Map<ActorId, Claim> granted =
-        node.ranSecondDirectory() ? Map.of() : cluster.granted.getOrDefault(region, Map.of());
+    Map<ActorId, Claim> granted = cluster.granted.getOrDefault(region, Map.of());
     List<CheckAnswer.Name> missing =
         granted.entrySet().stream()
             .filter(it -> !check.holds(it.getValue().position()))

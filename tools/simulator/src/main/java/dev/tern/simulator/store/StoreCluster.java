@@ -75,6 +75,9 @@ final class StoreCluster {
   /** The nodes of later regions that the {@code store.directory} of a restarted machine names. */
   final List<Address> listedAbroad = new ArrayList<>();
 
+  /** And its {@code store.rejoins}. */
+  int rejoins;
+
   /** Told when a machine appends a list of members, or has just fetched a snapshot. */
   Consumer<StoreMachine> onDelicateStep = _ -> {};
 
@@ -159,6 +162,7 @@ final class StoreCluster {
             own ? directoryWith(listedAbroad) : firstDirectory,
             1 << 30)
         .withSeeds(own && machine.knowsSeeds && !foundersSuffice ? seeds : machine.oldSeeds)
+.withRejoins(rejoins)
         .withReplaceAfterMs(shape.replaceAfterMs())
         .withSnapshotLogBytes(shape.snapshotLogBytes())
         .withScrub(new ScrubSettings(shape.scrubIntervalMs(), 8 << 20));

@@ -184,11 +184,12 @@ final class StoreMachine {
             0,
             settings.directoryFounders(),
             node.identity()::store);
+    adapters.silenceOnce(node::ranSecondDirectory);
     node.identity().mismatch().thenAccept(reason -> refuse(started, reason));
     if (started.alive()) {
       running = new Running(started, loop, node, adapters);
       new DirectoryCheckClient(
-              cluster, node, self.address().region(), hostLoop, adapters.directory())
+              cluster, self.address().region(), hostLoop, adapters.directory())
           .poll();
       if (self.address().region().equals(StoreCluster.REGION)) {
         for (int shard : cluster.shape.shards()) {

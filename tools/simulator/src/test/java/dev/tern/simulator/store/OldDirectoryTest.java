@@ -188,15 +188,29 @@ final class OldDirectoryTest {
   }
 
   @Test
-  void onceItHasBeenTakenOffTheListItIsAskedAgainShouldItComeBack() {
+  void itComesBackAtItsAddressOnlyOnceDisksFromBetweenWouldAskIt() {
     ScriptedStore.playOnOneNode(
         (cluster, episodes) -> {
           leaveAlone(cluster, episodes);
           StoreMachine own = cluster.machines.getFirst();
+          List<SimDisk> between = List.of(own.disk.copy());
           own.crash(true, 100);
           cluster.world.runForMs(10_000);
           keepListing(cluster);
           own.crash(true, 100);
+          cluster.world.runForMs(10_000);
+          cluster.foreign.clear();
+          StoreMachine africa = assertNotFounded(cluster, "af", "store.rejoins");
+
+          cluster.rejoins = 1;
+          own.ask(node -> node.identity().nameRejoins(1));
+          episodes.operator.require(
+              "it was not founded",
+              () -> africa.ask(node -> node.identity().found()),
+              africa::isReady);
+
+          africa.halt(false);
+          putBack(cluster.machines, between);
           assertThat(claims(cluster, own, 1)).isEmpty();
         });
   }
@@ -222,18 +236,19 @@ final class OldDirectoryTest {
 
   @Test
   void noSecondRegionIsFoundedUntilTheFirstListsIt() {
-    ScriptedStore.playOnOneNode((cluster, _) -> assertNotFounded(cluster, "as"));
+    ScriptedStore.playOnOneNode((cluster, _) -> assertNotFounded(cluster, "as", "to name a store node of as"));
   }
 
-  private static void assertNotFounded(StoreCluster cluster, String region) {
+  private static StoreMachine assertNotFounded(StoreCluster cluster, String region, String why) {
     StoreMachine machine = startAbroad(cluster, region);
     List<FoundingProgress> told = new ArrayList<>();
     for (int i = 0; i < 10; i++) {
       machine.ask(node -> node.identity().found().thenAccept(told::add));
       cluster.world.runForMs(1000);
     }
-    assertThat(told.getLast().toString()).contains("to name a store node of " + region);
+    assertThat(told.getLast().toString()).contains(why);
     assertThat(machine.store()).isNull();
+    return machine;
   }
 
   @Test
@@ -356,6 +371,26 @@ final class OldDirectoryTest {
           cluster.links.remove(APART);
           assertOneDirectory(cluster);
           assertThat(ranSecondDirectory(cluster)).isNotEmpty();
+          assertThat(claims(cluster, asia, ASIA)).containsOnly(new Location(ASIA, 1));
+        });
+  }
+
+  /** G161. */
+  @Test
+  void itStandsThroughAColdStartToo() {
+    ScriptedStore.playOnOneNode(
+        (cluster, episodes) -> {
+          StoreMachine asia = goBackInACut(cluster, episodes, () -> {});
+          assertThat(claims(cluster, cluster.machines.getFirst(), 1))
+              .containsOnly(new Location(1, 1));
+          assertThat(claims(cluster, asia, ASIA)).containsOnly(new Location(ASIA, 1));
+          cluster.links.remove(APART);
+          cluster.world.runForMs(30_000);
+          assertThat(ranSecondDirectory(cluster)).isNotEmpty();
+
+          cluster.everyone().forEach(it -> it.crash(true, 100));
+          cluster.world.runForMs(20_000);
+
           assertThat(claims(cluster, asia, ASIA)).containsOnly(new Location(ASIA, 1));
         });
   }

@@ -16,6 +16,7 @@ import dev.tern.core.port.Result;
 import dev.tern.store.raft.machine.DirectoryRequests;
 import dev.tern.store.raft.wire.StoreMessage.Action;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 
@@ -30,6 +31,9 @@ public final class RaftDirectory implements Directory {
   private static final String NO_MEMBER =
       "the directory that answered has all its replicas in another region, so this one has only just joined, or that runs on old disks; try again";
 
+  private static final String RAN_SECOND =
+      "this region has run a second directory on old disks, so it cannot speak for its names";
+
   /** What stands in the directory, and how many regions that knew of. */
   private record Standing<T>(Result<T> value, int regions) {}
 
@@ -37,6 +41,7 @@ public final class RaftDirectory implements Directory {
   private final GroupClient group;
   private final PackedEntry changes;
   private IntSupplier knownRegions = () -> 0;
+  private BooleanSupplier ranSecond = () -> false;
 
   public RaftDirectory(Loop loop, GroupClient group) {
     this.loop = loop;
@@ -47,6 +52,11 @@ public final class RaftDirectory implements Directory {
   /** Says where to learn how many regions have surely joined. */
   public void expectRegions(IntSupplier count) {
     knownRegions = count;
+  }
+
+  /** Says where to learn whether this node has run a second directory. */
+  public void silenceOnce(BooleanSupplier ranSecondDirectory) {
+    ranSecond = ranSecondDirectory;
   }
 
   @Override
@@ -136,10 +146,15 @@ public final class RaftDirectory implements Directory {
         DirectoryRequests.check(), ReplicaReads.READ_WEIGHT, false, DirectoryCheck::read, done);
   }
 
-  /** A second directory gets no answer, and so grants nothing if it knows of this region. */
+  /**
+   * A second directory gets no answer, and so grants nothing if it knows of this region. Nor does a
+   * node that has run one give any, since its names would replace true claims.
+   */
   @Override
   public void answer(CheckAnswer answer, Consumer<Result<ClaimPosition>> done) {
-    if (group.mayBeOutgrown()) {
+    if (ranSecond.getAsBoolean()) {
+      GroupClient.failSoon(loop, RAN_SECOND, done);
+    } else if (group.mayBeOutgrown()) {
       group.refresh();
       GroupClient.failSoon(loop, NO_MEMBER, done);
     } else {

@@ -17,6 +17,8 @@ import java.util.List;
  * @param directoryFounders the directory's first members: one store node of each founding region,
  *     and at least three if there are as many. In a region that joins later, any store nodes of the
  *     other regions.
+ * @param rejoins raised before a region is founded at an address from which one has left this
+ *     region alone, so that disks from the time between know that they must ask it
  * @param memoryBytes what all of this node's replicas may use, outside the Java heap
  * @param replaceAfterMs how long a node may be silent, or its disk failing, before its replicas are
  *     made anew elsewhere
@@ -29,6 +31,7 @@ public record StoreSettings(
     List<Address> seeds,
     int groups,
     List<Address> directoryFounders,
+    int rejoins,
     long memoryBytes,
     long replaceAfterMs,
     long snapshotLogBytes,
@@ -87,6 +90,7 @@ public record StoreSettings(
         List.of(),
         groups,
         directoryFounders,
+        0,
         memoryBytes,
         300_000,
         256 << 20,
@@ -107,12 +111,17 @@ public record StoreSettings(
         others,
         groups,
         directoryFounders,
+        rejoins,
         memoryBytes,
         replaceAfterMs,
         snapshotLogBytes,
         writePath,
         batchGapUs,
         scrub);
+  }
+
+  public StoreSettings withRejoins(int count) {
+    return new StoreSettings(self, founders, seeds, groups, directoryFounders, count, memoryBytes, replaceAfterMs, snapshotLogBytes, writePath, batchGapUs, scrub);
   }
 
   public StoreSettings withReplaceAfterMs(long silenceMs) {
@@ -122,6 +131,7 @@ public record StoreSettings(
         seeds,
         groups,
         directoryFounders,
+        rejoins,
         memoryBytes,
         silenceMs,
         snapshotLogBytes,
@@ -137,6 +147,7 @@ public record StoreSettings(
         seeds,
         groups,
         directoryFounders,
+        rejoins,
         memoryBytes,
         replaceAfterMs,
         bytes,
@@ -152,6 +163,7 @@ public record StoreSettings(
         seeds,
         groups,
         directoryFounders,
+        rejoins,
         memoryBytes,
         replaceAfterMs,
         snapshotLogBytes,
@@ -167,6 +179,7 @@ public record StoreSettings(
         seeds,
         groups,
         directoryFounders,
+        rejoins,
         memoryBytes,
         replaceAfterMs,
         snapshotLogBytes,
@@ -182,6 +195,7 @@ public record StoreSettings(
         seeds,
         groups,
         directoryFounders,
+        rejoins,
         memoryBytes,
         replaceAfterMs,
         snapshotLogBytes,

@@ -98,9 +98,13 @@ record FoundingRules(StoreSettings settings, Map<Address, NodeIdentity> answers)
     String region = settings.self().address().region();
     for (Map.Entry<Address, NodeIdentity> node : answers.entrySet()) {
       if (node.getValue().overlooks(region)) {
+        String step =
+            node.getValue().lists(region)
+                ? "waiting for store.rejoins on %s to be raised, since an earlier %s had these addresses. Add 1 to it"
+                : "waiting for store.directory on %s to name a store node of %s. Add one";
         return waiting(
-            "waiting for store.directory on %s to name a store node of %s. Add one on each store node of that region, so that its disks of today cannot pass for a whole cluster. That needs no restart"
-                .formatted(node.getKey(), region));
+            step.formatted(node.getKey(), region)
+                + " on each store node of that region, so that its disks of today cannot pass for a whole cluster. That needs no restart");
       }
     }
     List<ClusterIdentity> clusters = new ArrayList<>();

@@ -56,6 +56,7 @@ public final class IdentityAgent {
   private Runnable onAdopted = () -> {};
   private List<Address> seeds;
   private List<Address> directory;
+  private int rejoins;
   private Loop.Timer round;
 
   /** The store that this disk is taking. A write that failed may yet have reached the disk. */
@@ -93,6 +94,7 @@ public final class IdentityAgent {
     this.database = database;
     seeds = settings.seeds();
     directory = settings.directoryFounders();
+    rejoins = settings.rejoins();
     fixed = FixedSettings.of(settings, database);
     file = new IdentityFile(folder);
     disk = file.open(loop.random());
@@ -193,6 +195,16 @@ public final class IdentityAgent {
           directory = named;
           poll.meet(named);
         });
+  }
+
+  /** The same of {@code store.rejoins}. */
+  public void nameRejoins(int count) {
+    loop.execute(() -> rejoins = count);
+  }
+
+  /** On the loop. */
+  public int rejoins() {
+    return rejoins;
   }
 
   /** On the loop: the nodes of other regions that {@code store.directory} names. */

@@ -24,15 +24,16 @@ record NodeIdentity(
     return disk.store();
   }
 
-  /**
-   * Whether its region has all of the directory, and its configuration does not name this other
-   * one.
-   */
+  /** Whether its region has all of the directory, and would not ask this other one. */
   boolean overlooks(String region) {
     List<Address> members = replicas.membersOf(GroupView.DIRECTORY);
     return !members.isEmpty()
         && members.stream().allMatch(it -> it.region().equals(fixed.region()))
-        && directory.stream().noneMatch(it -> it.region().equals(region));
+        && asksAbroad().stream().noneMatch(it -> it.region().equals(region));
+  }
+
+  boolean lists(String region) {
+    return directory.stream().anyMatch(it -> it.region().equals(region));
   }
 
   /** Whom it asks after a restart, if its disk says that its region has all of the directory. */

@@ -1,8 +1,11 @@
 package dev.tern.store.raft.node;
 
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
 import dev.tern.core.port.Address;
 import dev.tern.store.raft.wire.GroupView;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
@@ -16,11 +19,22 @@ final class DepartedNodes {
   /** Each is dialled for good, though most are dead. */
   private static final int MOST_RETIRED = 32;
 
+  /** {@code rejoins} is the highest {@code store.rejoins} that this disk has run with. */
+  private record Excuse(int rejoins, List<Address> nodes) {
+    static Excuse read(Input in) {
+      return new Excuse(in.readVarInt(), in.readList(Address::read));
+    }
+
+    void write(Output out) {
+      out.writeVarLong(rejoins).writeList(nodes, Address::write);
+    }
+  }
+
   private final StoreFolder folder;
   private final DiskWorkers workers;
   private final String region;
   private List<Address> retired;
-  private List<Address> excused;
+  private Excuse excuse = new Excuse(0, List.of());
 
   /**
    * @param listedAbroad the nodes of other regions in {@code store.directory}
@@ -31,17 +45,19 @@ final class DepartedNodes {
       DiskWorkers workers,
       String region,
       List<Address> listedAbroad,
+      int rejoins,
       boolean foundedAbroad) {
     this.folder = folder;
     this.workers = workers;
     this.region = region;
-    retired = folder.readNodes(RETIRED).orElse(List.of());
+    retired = folder.readNote(RETIRED, in -> in.readList(Address::read)).orElse(List.of());
     // Up to disk format 7 the file was empty, and excused every node.
     boolean excusesAll = foundedAbroad || folder.has(EXCUSED);
-    excused =
-        folder
-            .readNodes(EXCUSED)
-            .orElseGet(() -> excusesAll ? save(EXCUSED, listedAbroad) : List.of());
+    folder
+        .readNote(EXCUSED, Excuse::read)
+        .ifPresentOrElse(
+            stored -> excuse = stored, () -> excuse(excusesAll ? listedAbroad : List.of(), 0));
+    excuse(List.of(), rejoins);
   }
 
   /** The nodes that have left one of the region's groups, the latest first. */
@@ -62,28 +78,39 @@ final class DepartedNodes {
 
   private void retire(Stream<Address> latestFirst) {
     List<Address> next = latestFirst.distinct().limit(MOST_RETIRED).toList();
-    retired = next.equals(retired) ? retired : save(RETIRED, next);
+    if (!next.equals(retired)) {
+      retired = next;
+      save(RETIRED, out -> out.writeList(next, Address::write));
+    }
   }
 
   /**
-   * The nodes that were listed when the directory last spanned regions, and have been ever since.
-   * Once it is all in this region again they have left, and a restart does not wait for them.
+   * The nodes that were ever listed while the directory spanned regions, since {@code
+   * store.rejoins} was last raised. Once it is all in this region again they have left, and a
+   * restart does not wait for them. None is forgotten sooner, since a copy of the disk would not.
    */
   List<Address> excused() {
-    return excused;
+    return excuse.nodes;
   }
 
-  /** Notes where the directory is, and what the configuration now lists. */
-  void review(GroupView directory, List<Address> listedAbroad) {
-    List<Address> next =
-        directory.isAllIn(region)
-            ? listedAbroad.stream().filter(excused::contains).toList()
-            : listedAbroad;
-    excused = next.equals(excused) ? excused : save(EXCUSED, next);
+  /** Notes where the directory is, and what the configuration now says. */
+  void review(GroupView directory, List<Address> listedAbroad, int rejoins) {
+    excuse(directory.isAllIn(region) ? List.of() : listedAbroad, rejoins);
   }
 
-  private List<Address> save(String name, List<Address> nodes) {
-    workers.attempt("write the file " + name, () -> folder.writeNodes(name, nodes));
-    return nodes;
+  private void excuse(List<Address> more, int rejoins) {
+    Stream<Address> kept = rejoins > excuse.rejoins ? Stream.empty() : excuse.nodes.stream();
+    Excuse next =
+        new Excuse(
+            Math.max(rejoins, excuse.rejoins),
+            Stream.concat(kept, more.stream()).distinct().toList());
+    if (!next.equals(excuse)) {
+      excuse = next;
+      save(EXCUSED, next::write);
+    }
+  }
+
+  private void save(String name, Consumer<Output> content) {
+    workers.attempt("write the file " + name, () -> folder.writeNote(name, content));
   }
 }

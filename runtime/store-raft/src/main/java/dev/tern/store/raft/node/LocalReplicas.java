@@ -144,7 +144,7 @@ public final class LocalReplicas implements ReplicaOwner {
     founders.forEach((group, members) -> known.put(group, GroupView.leaderless(group, members)));
     departed =
         new DepartedNodes(
-            folder, workers, self.region(), identity.listedAbroad(), !directoryIsAtHome());
+            folder, workers, self.region(), identity.listedAbroad(), identity.rejoins(), !directoryIsAtHome());
     informed = disk.foundsStore(self);
     for (PlacementPlan plan : folder.readLayout()) {
       known.replace(plan.group(), plan.view());
@@ -431,7 +431,7 @@ public final class LocalReplicas implements ReplicaOwner {
                 && plans.stream()
                     .allMatch(it -> it.group() == DIRECTORY || it.fresh() || !it.includes(self)));
     departed.heardOf(identity.retiredByNeighbours());
-    departed.review(hint(DIRECTORY), identity.listedAbroad());
+    departed.review(hint(DIRECTORY), identity.listedAbroad(), identity.rejoins());
     if (moved) {
       List<PlacementPlan> hints = known.values().stream().map(PlacementPlan::hint).toList();
       workers.attempt("note where the groups are", () -> folder.writeLayout(hints));

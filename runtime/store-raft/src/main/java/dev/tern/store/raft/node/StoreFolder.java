@@ -59,13 +59,12 @@ final class StoreFolder {
     return Files.exists(root.resolve(name));
   }
 
-  Optional<List<Address>> readNodes(String name) {
-    return read(
-        root.resolve(name), in -> Optional.of(in.readList(Address::read)), Optional.empty());
+  <T> Optional<T> readNote(String name, Function<Input, T> reader) {
+    return read(root.resolve(name), reader.andThen(Optional::of), Optional.empty());
   }
 
-  void writeNodes(String name, List<Address> nodes) throws IOException {
-    write(root.resolve(name), out -> out.writeList(nodes, Address::write));
+  void writeNote(String name, Consumer<Output> content) throws IOException {
+    write(root.resolve(name), content);
   }
 
   /** Whether the replica's folder was brought here from another store or cluster. */
