@@ -1,6 +1,6 @@
 # G162. A rebuilt directory forgot the actors that had died with a region, and a task ran twice
 
-**Partly fixed.**
+**Fixed.**
 
 **Showed** A region was lost and restored, and one of its actors was in no backup. The directory then lost all its disks. A repeat of that actor's task ran again, and updated a survivor twice.
 In another seed a region still had a hint of such an actor, and its calls timed out for good.
@@ -17,4 +17,5 @@ An heir that is asked for a lost handover, and finds no entry, claims the name.
 
 **Cost** Only in a cluster that has had both a restore and such a directory: each new name takes one more note to the directory, and in the 15 minutes after a restore its keyed tasks are in doubt.
 
-**Left** Old disks that lack only names of such actors give no sign.
+**A second fix** Old disks that lacked only names of such actors gave no sign. But they are from before the loss, so they await the lost region. A directory is now forgetful once a region is lost that has not answered its check.
+To treat every cold start after a restore so was the first idea. It would have charged sound restarts, and missed old disks that came before `tern lose`. `ForgottenTaskTest#norIfOldDisksOfTheDirectoryLackOnlyThatName` has both orders, and both failed.

@@ -56,11 +56,12 @@ final class CallCodec {
         it.mark().write(out);
         it.place().write(out.writeVarLong(it.askedMs()));
       }
-      case Unwatch it -> it.place().write(out.writeByte(22).writeLong(it.watch()).writeVarLong(it.silentMs()));
+      case Unwatch it ->
+          it.place().write(out.writeByte(22).writeLong(it.watch()).writeVarLong(it.silentMs()));
       case Renew it -> {
- it.silences().write(out.writeByte(23));
- it.place().write(out);
- }
+        it.silences().write(out.writeByte(23));
+        it.place().write(out);
+      }
       case Renewed it -> it.place().write(out.writeByte(24));
       case RollCall it -> {
         writeIds(it.holds(), out.writeByte(25));

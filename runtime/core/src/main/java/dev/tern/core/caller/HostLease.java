@@ -82,7 +82,9 @@ final class HostLease {
   void unwatch(SharedWatch shared) {
     watches.remove(shared);
     pinged.remove(shared.id);
-    peer.send(new CallMessage.Unwatch(shared.id, shared.silentMs(loop.millis()), new LeasePlace(id, ++sent)));
+    peer.send(
+        new CallMessage.Unwatch(
+            shared.id, shared.silentMs(loop.millis()), new LeasePlace(id, ++sent)));
   }
 
   void take(LeasePlace place) {

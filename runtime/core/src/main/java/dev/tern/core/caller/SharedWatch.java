@@ -7,7 +7,6 @@ import dev.tern.core.call.AnswerCodec;
 import dev.tern.core.call.Audience;
 import dev.tern.core.call.CallMessage.Await;
 import dev.tern.core.call.CallMessage.Change;
-import dev.tern.core.call.LeasePlace;
 import dev.tern.core.call.Silences;
 import dev.tern.core.call.WatchCursor;
 import dev.tern.core.call.WatchKey;
@@ -264,7 +263,8 @@ final class SharedWatch implements UpkeepPacer.Asker {
       tellSilence();
       used = Await.WINDOW;
     }
-    Audience who = new Audience(callers.firstEntry().getKey(), callers.size() > 1, silentMs(loop.millis()));
+    Audience who =
+        new Audience(callers.firstEntry().getKey(), callers.size() > 1, silentMs(loop.millis()));
     if (!lease.trySend(place -> new Await(id, question, seen, who, ageMs(), used, place))) {
       return false;
     }

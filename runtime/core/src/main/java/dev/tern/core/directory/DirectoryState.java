@@ -177,7 +177,8 @@ public record DirectoryState(Rows rows) {
     Topology standing = rows.topology();
     if (next.regions().stream()
         .anyMatch(
-            it -> it.standing().lost() && !standing.gone(it.id()) && rows.check().awaits(it.id()))) {
+            it ->
+                it.standing().lost() && !standing.gone(it.id()) && rows.check().awaits(it.id()))) {
       rows.markForgetful();
     }
     rows.put(rows.check().afterInstalling(standing, next));

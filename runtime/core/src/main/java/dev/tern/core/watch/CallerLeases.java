@@ -29,7 +29,10 @@ import org.jspecify.annotations.Nullable;
 public final class CallerLeases {
   private static final long SWEEP_MS = 500;
 
-  /** A watch that is closed counts as silent for at least this long, so that {@code left} is never late. */
+  /**
+   * A watch that is closed counts as silent for at least this long, so that {@code left} is never
+   * late.
+   */
   private static final long GOODBYE_MS = 1000;
 
   private final Loop loop;

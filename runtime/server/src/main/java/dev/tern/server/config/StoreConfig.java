@@ -137,7 +137,7 @@ public record StoreConfig(
   public StoreSettings settingsOf(Node self) {
     return StoreSettings.defaults(self, founders, groups, directory, memoryBytes)
         .withSeeds(seeds)
-.withRejoins(rejoins)
+        .withRejoins(rejoins)
         .withReplaceAfterMs(replaceAfterMs)
         .withSnapshotLogBytes(snapshotLogBytes)
         .withWritePath(writePath)

@@ -243,7 +243,10 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
         flushSoon();
       }
       case PongWebSocketFrame _ -> pulse.heardPong(frame.content());
-      case CloseWebSocketFrame _ -> close(WebSocketCloseStatus.NORMAL_CLOSURE, "");
+      case CloseWebSocketFrame _ -> {
+        pulse.heardMessage();
+        close(WebSocketCloseStatus.NORMAL_CLOSURE, "");
+      }
       default -> close(WebSocketCloseStatus.INVALID_MESSAGE_TYPE, "send JSON, as text");
     }
   }

@@ -398,8 +398,8 @@ final class SocketSession {
   private void unwatch(long id) {
     if (watches.remove(id) instanceof Watch(Request query, Runnable stop)) {
       watchedBytes -= bytesOf(query);
-      stop.run();
       pulse.remove(id);
+      stop.run();
       socket.withdraw(id);
     }
   }

@@ -34,7 +34,7 @@ final class SocketPulseTest {
     read(2);
     assertThat(signsMs).as("after the pongs to earlier beats").containsExactly(0L);
     read(1);
-    assertThat(signsMs).containsExactly(0L, 12_000L);
+    assertThat(signsMs).containsExactly(0L, 10_500L);
     assertThat(channel.outboundMessages()).isEmpty();
   }
 
@@ -45,7 +45,7 @@ final class SocketPulseTest {
     pulse.heardFrame();
     loop.runTimer(2);
 
-    assertThat(signsMs).containsExactly(0L, 4000L);
+    assertThat(signsMs).containsExactly(0L, 3500L);
   }
 
   @Test
@@ -61,7 +61,7 @@ final class SocketPulseTest {
     assertThat(channel.outboundMessages()).isEmpty();
 
     loop.runTimer(1);
-    assertThat(loop.millis()).isEqualTo(29_000);
+    assertThat(loop.millis()).isEqualTo(28_500);
     assertThat(channel.outboundMessages()).hasSize(1);
   }
 
@@ -79,7 +79,7 @@ final class SocketPulseTest {
   @Test
   void aSocketIsClosedAfterAMinuteOfSilence() {
     watch();
-    loop.runTimer(15);
+    loop.runTimer(17);
     assertThat(channel.isOpen()).isTrue();
 
     loop.runTimer(2);
@@ -105,7 +105,7 @@ final class SocketPulseTest {
       read(1);
       assertThat(signsMs.getLast()).isEqualTo(loop.millis());
     }
-    assertThat(signsMs).contains(4000L);
+    assertThat(signsMs).contains(3500L);
     assertThat(channel.isOpen()).isTrue();
   }
 
@@ -120,7 +120,7 @@ final class SocketPulseTest {
       push(80, bytes);
       read(readsPerBeat);
       loop.runTimer(1);
-      assertThat(signsMs.getLast()).isEqualTo(loop.millis() - 4000);
+      assertThat(signsMs.getLast()).isEqualTo(loop.millis() - 3500);
     }
 
     signsMs.clear();
@@ -142,7 +142,7 @@ final class SocketPulseTest {
 
     read(1);
     loop.runTimer(1);
-    assertThat(signsMs).containsExactly(0L, 20_000L);
+    assertThat(signsMs).containsExactly(0L, 17_500L);
   }
 
   @Test

@@ -13,8 +13,7 @@ import java.util.List;
 import java.util.Map;
 
 /** Answers the directory's check for a node's region, as that region's hosts would. */
-record DirectoryCheckClient(
-    StoreCluster cluster, String region, Loop loop, Directory directory) {
+record DirectoryCheckClient(StoreCluster cluster, String region, Loop loop, Directory directory) {
   private static final int POLL_MS = 500;
 
   void poll() {

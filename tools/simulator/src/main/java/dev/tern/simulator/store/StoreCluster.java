@@ -162,7 +162,7 @@ final class StoreCluster {
             own ? directoryWith(listedAbroad) : firstDirectory,
             1 << 30)
         .withSeeds(own && machine.knowsSeeds && !foundersSuffice ? seeds : machine.oldSeeds)
-.withRejoins(rejoins)
+        .withRejoins(rejoins)
         .withReplaceAfterMs(shape.replaceAfterMs())
         .withSnapshotLogBytes(shape.snapshotLogBytes())
         .withScrub(new ScrubSettings(shape.scrubIntervalMs(), 8 << 20));

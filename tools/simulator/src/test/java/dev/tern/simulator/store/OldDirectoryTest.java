@@ -236,7 +236,8 @@ final class OldDirectoryTest {
 
   @Test
   void noSecondRegionIsFoundedUntilTheFirstListsIt() {
-    ScriptedStore.playOnOneNode((cluster, _) -> assertNotFounded(cluster, "as", "to name a store node of as"));
+    ScriptedStore.playOnOneNode(
+        (cluster, _) -> assertNotFounded(cluster, "as", "to name a store node of as"));
   }
 
   private static StoreMachine assertNotFounded(StoreCluster cluster, String region, String why) {

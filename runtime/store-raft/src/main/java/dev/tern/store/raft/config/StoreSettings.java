@@ -121,7 +121,19 @@ public record StoreSettings(
   }
 
   public StoreSettings withRejoins(int count) {
-    return new StoreSettings(self, founders, seeds, groups, directoryFounders, count, memoryBytes, replaceAfterMs, snapshotLogBytes, writePath, batchGapUs, scrub);
+    return new StoreSettings(
+        self,
+        founders,
+        seeds,
+        groups,
+        directoryFounders,
+        count,
+        memoryBytes,
+        replaceAfterMs,
+        snapshotLogBytes,
+        writePath,
+        batchGapUs,
+        scrub);
   }
 
   public StoreSettings withReplaceAfterMs(long silenceMs) {

@@ -144,7 +144,12 @@ public final class LocalReplicas implements ReplicaOwner {
     founders.forEach((group, members) -> known.put(group, GroupView.leaderless(group, members)));
     departed =
         new DepartedNodes(
-            folder, workers, self.region(), identity.listedAbroad(), identity.rejoins(), !directoryIsAtHome());
+            folder,
+            workers,
+            self.region(),
+            identity.listedAbroad(),
+            identity.rejoins(),
+            !directoryIsAtHome());
     informed = disk.foundsStore(self);
     for (PlacementPlan plan : folder.readLayout()) {
       known.replace(plan.group(), plan.view());
@@ -430,7 +435,7 @@ public final class LocalReplicas implements ReplicaOwner {
             || (!plans.isEmpty()
                 && plans.stream()
                     .allMatch(it -> it.group() == DIRECTORY || it.fresh() || !it.includes(self)));
-    departed.heardOf(identity.retiredByNeighbours());
+    departed.retire(identity.retiredByNeighbours());
     departed.review(hint(DIRECTORY), identity.listedAbroad(), identity.rejoins());
     if (moved) {
       List<PlacementPlan> hints = known.values().stream().map(PlacementPlan::hint).toList();
