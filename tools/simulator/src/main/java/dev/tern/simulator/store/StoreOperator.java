@@ -122,7 +122,8 @@ final class StoreOperator {
             .orElse(null);
     if (last == null || (last.standing().gone() && standing == Topology.Standing.ACTIVE)) {
       int id = now.regions().size() + 1;
-      return Optional.of(now.with(new Topology.Region(id, name, standing, 0, List.of())));
+      // With no token, a first region that is lost would pass for one of a former cluster.
+      return Optional.of(now.with(new Topology.Region(id, name, standing, 0, List.of(), id)));
     }
     return last.standing().compareTo(standing) >= 0
         ? Optional.empty()
