@@ -22,7 +22,7 @@ namespace Tern
         /// <summary>For how long a call is retried until its first answer.</summary>
         public TimeSpan Timeout { get; set; } = TimeSpan.FromSeconds(10);
 
-        /// <summary>While a call or a watch is open, a silent node is pinged after this long, and given up after as long again.</summary>
+        /// <summary>While a call or a watch is open, a node is given up after twice so much silence. It is asked to break that in time.</summary>
         public TimeSpan Silence { get; set; } = TimeSpan.FromSeconds(2.5);
 
         /// <summary>Is told each time that the client connects, and with null each time that it is cut off.</summary>

@@ -194,6 +194,23 @@ internal static class ConnectionTests
         Holds(socket.Closed, "it still waits for the node");
     }
 
+    public static void ANodeThatSendsHeartbeatsIsNotPingedAndIsGivenUpAsSoonWhenTheyStop()
+    {
+        using var script = new Script { HeartbeatMs = 3500 };
+        using Watch watch = script.Single.Watching().Entries(_ => { });
+        ScriptedSocket socket = script.Asked();
+
+        for (int beats = 0; beats < 5; beats++)
+        {
+            socket.Say("""{"id":-2,"status":"ok"}""");
+            script.RunFor(3700);
+        }
+        Same((socket.Pings, socket.Closed), (0, false));
+
+        script.RunFor(1400);
+        Same((socket.Pings, socket.Closed), (1, true));
+    }
+
     private static string Value(int version) => $""" "mark":"m{version}","status":"confirmed","result":[],"version":{version} """;
 
     private static Task<string> TokenWith(string claims) =>

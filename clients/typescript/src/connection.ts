@@ -17,7 +17,7 @@ export interface ConnectionOptions {
   /** For Node before 22, which has none built in: pass the one from the `ws` package. */
   WebSocket?: new (url: string) => Socket;
   /**
-   * While a call or a watch is open, a node is pinged after so much silence, and given up after as much again.
+   * While a call or a watch is open, a node is given up after twice so much silence. It is asked to break that in time.
    * Default 2500. With none open, it is pinged after 18 times as much, up to 45 s.
    */
   silenceMs?: number;
@@ -51,6 +51,9 @@ const RENEWAL_ID = -1;
 const MOST_SEEN_CHARS = 8192;
 /** A node breaks its silence under this id before a ping is due, which costs it far less. */
 const HEARTBEAT_ID = -2;
+/** In `silenceMs`: how often it is asked to while anything is open, and when it is pinged all the same. */
+const HEARTBEAT_SILENCES = 1.4;
+const OVERDUE_SILENCES = 1.6;
 /** An idle socket is pinged after so many `silenceMs`, and before a load balancer would close it. */
 const IDLE_SILENCES = 18;
 const LONGEST_IDLE_MS = 45_000;
@@ -121,6 +124,8 @@ export class Connection {
   private renewal?: ReturnType<typeof setTimeout>;
   /** Whether the next ping is far off, because nothing was awaited. */
   private idle = false;
+  /** Whether the node has promised heartbeats that come before a ping is due. */
+  private beats = false;
   private region?: string;
   /** Of the last token that was presented. Once a region has taken one, it stays. */
   private subject?: unknown;
@@ -216,7 +221,8 @@ export class Connection {
     this.askedAtMs = performance.now();
     this.unanswered.push(new Asking());
     const seen = this.seen.join(",") || undefined;
-    socket.send(own({ op: "hello", token, heartbeat: HEARTBEAT_ID, finalDoubts: true, seen }));
+    const heartbeatMs = this.heartbeatMs();
+    socket.send(own({ op: "hello", token, heartbeat: HEARTBEAT_ID, heartbeatMs, finalDoubts: true, seen }));
   }
 
   private async token(): Promise<string | undefined> {
@@ -234,6 +240,8 @@ export class Connection {
     if (reply.seen) this.noteSeen(reply.seen);
     if (reply.id === HEARTBEAT_ID) {
       this.stopping ||= reply.stopping === true;
+      // No large message can have been under way, or this would have waited behind it.
+      this.testPatience();
       this.failures = 0;
       return;
     }
@@ -255,6 +263,7 @@ export class Connection {
       this.region = reply.region;
       this.current = { node, region: reply.region, regionId: reply.regionId };
       this.numbers = (reply.protocol ?? 1) >= 2;
+      this.beats = (reply.heartbeatMs ?? Infinity) <= this.heartbeatMs();
       this.renewInTime(reply);
       this.events.opened(this.current);
     } else if (reply.status === "invalid") {
@@ -324,15 +333,17 @@ export class Connection {
     this.after(this.silenceMs(), () => {
       this.idle = this.current !== undefined && !this.events.busy();
       const idleMs = Math.min(LONGEST_IDLE_MS, IDLE_SILENCES * this.silenceMs());
+      const waitMs = (OVERDUE_SILENCES - 1) * this.silenceMs();
       if (this.idle) this.after(Math.max(0, idleMs - this.silenceMs()), () => this.probe());
+      else if (this.current && this.beats) this.after(waitMs, () => this.probe(waitMs));
       else this.probe();
     });
   }
 
-  private probe(): void {
+  private probe(waitedMs = 0): void {
     if (this.idle) this.endIdleness();
     this.ping();
-    this.after(this.silenceMs() * (this.current ? this.patience : 1), () => {
+    this.after(this.silenceMs() * (this.current ? this.patience : 1) - waitedMs, () => {
       if (this.current) {
         this.patience = Math.min(MOST_PATIENCE, 2 * this.patience);
         this.patientUntilMs = performance.now() + PATIENT_FOR_MS;
@@ -349,6 +360,10 @@ export class Connection {
 
   private silenceMs(): number {
     return this.options.silenceMs ?? 2500;
+  }
+
+  private heartbeatMs(): number {
+    return Math.min(LONGEST_IDLE_MS, Math.ceil(HEARTBEAT_SILENCES * this.silenceMs()));
   }
 
   private deny(reason: string): void {

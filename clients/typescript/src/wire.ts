@@ -30,6 +30,8 @@ export interface Reply {
   key?: string;
   /** From 2 on, a node knows numbered keys and renews tokens. A greeting is told it. */
   protocol?: number;
+  /** In a greeting: the longest that the node will be silent while anything is open. */
+  heartbeatMs?: number;
   /** How long the token that was just taken has left. */
   expiresInMs?: number;
 }

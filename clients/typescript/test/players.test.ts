@@ -95,6 +95,26 @@ describe("a player's client", { timeout: 60_000 }, () => {
     assert.ok(Date.now() - answeredMs < 40_000, "it waited as long as an idle client does");
   });
 
+  test("does not ping a node that sends heartbeats, and gives it up as soon when they stop", async (t) => {
+    const script = new Script(t, { silenceMs: 2500 });
+    script.greeting.heartbeatMs = 3500;
+    script.client.actor(SingleLog, "k").watching().entries(() => {});
+    const socket = await script.asked();
+    t.mock.timers.enable({ apis: ["setTimeout"] });
+    const pass = (ms: number) => {
+      for (let passedMs = 0; passedMs < ms; passedMs += 100) t.mock.timers.tick(100);
+    };
+
+    for (let beats = 0; beats < 5; beats++) {
+      socket.emit("message", '{"id":-2,"status":"ok"}');
+      pass(3700);
+    }
+    assert.deepEqual([socket.pings, socket.closed], [0, false]);
+
+    pass(1400);
+    assert.deepEqual([socket.pings, socket.closed], [1, true]);
+  });
+
   test("gives up the third node that freezes as soon as the first", async (t) => {
     const script = new Script(t, { silenceMs: 1000 });
     const timers = t.mock.method(globalThis, "setTimeout");

@@ -64,6 +64,9 @@ namespace Tern.Wire
         private long _heardAtMs;
         private bool _doubted;
 
+        /// <summary>Whether the node has promised heartbeats that come before a ping is due.</summary>
+        private bool _beats;
+
         public Connection(TernOptions options, IPlatform platform, CallbackQueue callbacks, IConnectionListener listener)
         {
             (_options, _platform, _callbacks, _listener) = (options, platform, callbacks, listener);
@@ -87,6 +90,9 @@ namespace Tern.Wire
                 + (_trouble == null ? "" : $" ({_trouble})");
 
         private long SilenceMs => (long)_options.Silence.TotalMilliseconds;
+
+        /// <summary>How often a node is asked to break its silence while anything is open.</summary>
+        private long HeartbeatMs => Math.Min(IdlePingMs, SilenceMs * 7 / 5);
 
         /// <summary>A random pause that doubles with each failure, so that a crowd does not come back at once.</summary>
         public static long BackoffMs(int failures) => RandomBelow(Math.Min(LongestPauseMs, 50L << Math.Min(failures, 10)));
@@ -147,7 +153,11 @@ namespace Tern.Wire
                 _patience = _neededPatience;
                 _listener.TimeTold();
             }
-            else if (reply.Id != HeartbeatId)
+            else if (reply.Id == HeartbeatId)
+            {
+                TestPatience();
+            }
+            else
             {
                 RefreshTime();
                 TestPatience();
@@ -196,6 +206,7 @@ namespace Tern.Wire
             {
                 (_region, _trouble, TakesNumberedKeys) = (reply.Region, null, reply.Protocol >= 2);
                 Current = new ConnectedNode(_options.Nodes[_turn], reply.Region, reply.RegionId);
+                _beats = reply.HeartbeatMs <= HeartbeatMs;
                 ExpectLife();
                 _listener.Connected(Current);
             }
@@ -275,7 +286,7 @@ namespace Tern.Wire
             JsonWriter frame = new JsonWriter().Member("op", op).Member("token", token).Member("heartbeat", op == "hello" ? HeartbeatId : null);
             if (op == "hello")
             {
-                frame.Member("seen", _seen.Text).Name("finalDoubts").WriteRaw("true");
+                frame.Member("heartbeatMs", HeartbeatMs).Member("seen", _seen.Text).Name("finalDoubts").WriteRaw("true");
             }
 
             _socket?.Send(Frame(OwnId, frame.ToString()));
@@ -313,8 +324,21 @@ namespace Tern.Wire
                 return;
             }
             _doubted = true;
+            long untilOverdueMs = _beats ? _heardAtMs + (SilenceMs * 8 / 5) - _platform.SteadyMs : 0;
+            if (untilOverdueMs > 0)
+            {
+                After(untilOverdueMs, () => Probe(untilOverdueMs));
+            }
+            else
+            {
+                Probe(0);
+            }
+        }
+
+        private void Probe(long waitedMs)
+        {
             SendOwn("ping");
-            After(SilenceMs * _patience, () =>
+            After((SilenceMs * _patience) - waitedMs, () =>
             {
                 _patience = Math.Min(MostPatience, 2 * _patience);
                 _patientUntilMs = _platform.SteadyMs + PatientForMs;

@@ -49,6 +49,10 @@ namespace Tern.Wire
         public long Protocol { get; private set; }
         public long? TimeMs { get; private set; }
         public long? ExpiresInMs { get; private set; }
+
+        /// <summary>In a greeting: the longest that the node will be silent while anything is open.</summary>
+        public long? HeartbeatMs { get; private set; }
+
         public string? Key { get; private set; }
 
         /// <summary>For a query that threw: whether its view had tentative updates.</summary>
@@ -114,6 +118,7 @@ namespace Tern.Wire
                 case "protocol": Protocol = json.ReadInt64(); break;
                 case "timeMs": TimeMs = json.ReadInt64(); break;
                 case "expiresInMs": ExpiresInMs = json.ReadInt64(); break;
+                case "heartbeatMs": HeartbeatMs = json.ReadInt64(); break;
                 case "key": Key = json.ReadString(); break;
                 default: json.Skip(); break;
             }

@@ -58,7 +58,7 @@ export class Script {
   online = true;
   /** What a greeting tells. A node of an earlier release tells none. */
   timeMs?: number;
-  greeting: { protocol?: number; expiresInMs?: number } = { protocol: 2 };
+  greeting: { protocol?: number; expiresInMs?: number; heartbeatMs?: number } = { protocol: 2 };
 
   constructor(t: TestContext, options: Partial<Options> = {}) {
     const script = this;

@@ -115,6 +115,7 @@ Connection: close\r
                           new Fanout(gateway.endpoint()),
                           players,
                           new OpenSockets(gateway.endpoint()),
+                          new BeatRounds(gateway.endpoint()),
                           new PacedQueue(gateway.endpoint(), WebSocketUpgrader.UPGRADES_A_ROUND));
                   return new Router(
                       gateway, actors, operator, origins, new PathAuthorizer(access), sockets);

@@ -105,7 +105,7 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
     this.share = share;
     SocketToken token = new SocketToken(channel, loop, door.doorman());
     reads.onStranger(token::finishNow);
-    this.pulse = new SocketPulse(channel, loop, reads::expectPong);
+    this.pulse = new SocketPulse(channel, loop, door.beats(), reads::expectPong);
     this.session = new SocketSession(this, door, token, pulse, admits, reads);
     this.among = door.open();
     this.unparsed = unparsed;
@@ -172,6 +172,13 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
     heartbeatId = id;
     if (channel instanceof EpollSocketChannel it) {
       it.config().setTcpUserTimeout(UNACKNOWLEDGED_MS);
+    }
+  }
+
+  /** For the caller to flush. */
+  void writeHeartbeat() {
+    if (heartbeatId != null) {
+      write(heartbeatId, HEARTBEAT);
     }
   }
 

@@ -43,6 +43,8 @@ final class SocketSession {
   /** What a greeting tells, so that a client knows that it may number its keys and renew. */
   private static final int PROTOCOL = 2;
 
+  private static final long LEAST_HEARTBEAT_MS = 1000;
+
   private record Watch(Request query, Runnable stop) {}
 
   private final SocketConnection socket;
@@ -198,12 +200,16 @@ final class SocketSession {
       throw BadRequest.malformed("the first message must have the op \"hello\", and any token");
     }
     OptionalLong heartbeatId = message.number("heartbeat");
+    OptionalLong heartbeatMs = message.number("heartbeatMs");
+    if (heartbeatMs.isPresent() && heartbeatId.isEmpty()) {
+      throw BadRequest.malformed("\"heartbeatMs\" needs a \"heartbeat\", the id to send it under");
+    }
     takesFinalDoubts = message.flag("finalDoubts");
     if (message.textOrNull(SeenTokens.FIELD) instanceof String tokens) {
       Topology topology = door.gateway().routes().topology();
       stream.learn(topology, SeenTokens.parse(tokens, topology));
     }
-    check(id, message.textOrNull("token"), it -> welcome(id, it, heartbeatId));
+    check(id, message.textOrNull("token"), it -> welcome(id, it, heartbeatId, heartbeatMs));
   }
 
   private void check(long id, @Nullable String presented, Consumer<VerifiedToken> then) {
@@ -222,7 +228,8 @@ final class SocketSession {
   /**
    * The region is named with its id, as a retry is safe only in the incarnation that was called.
    */
-  private void welcome(long id, VerifiedToken first, OptionalLong heartbeatId) {
+  private void welcome(
+      long id, VerifiedToken first, OptionalLong heartbeatId, OptionalLong askedMs) {
     Routes routes = door.gateway().routes();
     Topology.Region region = routes.topology().region(routes.region());
     if (region == null || routes.topology().gone(routes.region())) {
@@ -239,6 +246,10 @@ final class SocketSession {
       return;
     }
     heartbeatId.ifPresent(socket::beatUnder);
+    long heartbeatMs = Math.clamp(askedMs.orElse(0), LEAST_HEARTBEAT_MS, OpenSockets.LOOK_EVERY_MS);
+    if (askedMs.isPresent()) {
+      pulse.breakSilences(heartbeatMs, () -> openCount() > 0, socket::writeHeartbeat);
+    }
     if (door.actors().hasPresence()) {
       pulse.beginMarking();
     }
@@ -250,6 +261,9 @@ final class SocketSession {
           json.writeNumberField("regionId", routes.region());
           json.writeNumberField("timeMs", timeMs);
           json.writeNumberField("protocol", PROTOCOL);
+          if (askedMs.isPresent()) {
+            json.writeNumberField("heartbeatMs", heartbeatMs);
+          }
         });
   }
 
@@ -341,6 +355,7 @@ final class SocketSession {
     }
     openCalls++;
     unanswered++;
+    pulse.owe();
     Topology topology = door.gateway().routes().topology();
     start.accept(
         answer -> {
@@ -375,6 +390,7 @@ final class SocketSession {
       OpenWatch open = caller.watch(query, after, change -> changed(id, method, change));
       open.restBetweenValues(everyMs);
       watches.put(id, new Watch(query, open));
+      pulse.owe();
       if (method.type().presenceOf(method.id()) != null) {
         pulse.add(id, open);
       }
@@ -405,7 +421,11 @@ final class SocketSession {
   }
 
   private boolean full() {
-    return openCalls + watches.size() >= MOST_OPEN;
+    return openCount() >= MOST_OPEN;
+  }
+
+  private int openCount() {
+    return openCalls + watches.size();
   }
 
   private void send(long id, Response response) {

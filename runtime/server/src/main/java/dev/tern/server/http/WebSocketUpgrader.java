@@ -32,6 +32,7 @@ record WebSocketUpgrader(
     Fanout fanout,
     ConnectionLimiter crowd,
     OpenSockets open,
+    BeatRounds beats,
     PacedQueue upgrades) {
   static final String PATH = "/v1/socket";
 

@@ -18,7 +18,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class SocketPulseTest {
   private final EmbeddedChannel channel = new EmbeddedChannel();
   private final OneTimerLoop loop = new OneTimerLoop();
-  private final SocketPulse pulse = new SocketPulse(channel, loop, () -> {});
+  private final BeatRounds rounds = new BeatRounds(loop);
+  private final SocketPulse pulse = new SocketPulse(channel, loop, rounds, () -> {});
   private final List<Long> signsMs = new ArrayList<>();
 
   SocketPulseTest() {
@@ -146,10 +147,45 @@ final class SocketPulseTest {
   }
 
   @Test
+  void aHeartbeatLeavesWithEachPingAndOnlyWhileSomethingIsOwed() {
+    boolean[] owes = {true};
+    pulse.breakSilences(3500, () -> owes[0], () -> channel.write("heartbeat"));
+    pulse.owe();
+    loop.runTimer(2);
+    assertThat(channel.outboundMessages()).containsExactly("heartbeat", "heartbeat");
+    assertThat(loop.millis()).isEqualTo(7000);
+
+    loop.nowNanos += 1_000_000_000L;
+    watch();
+    channel.outboundMessages().clear();
+    loop.runTimer(3);
+    assertThat(loop.millis()).isEqualTo(17_500);
+    assertThat(channel.outboundMessages()).hasSize(6);
+
+    pulse.remove(1);
+    owes[0] = false;
+    loop.runTimer(1);
+    assertThat(channel.outboundMessages()).hasSize(6);
+  }
+
+  @Test
+  void aCrowdsBeatsAreSpreadOverTheirRound() {
+    List<Long> timesMs = new ArrayList<>();
+    for (int i = 0; i < 3200; i++) {
+      rounds.at(1010, () -> timesMs.add(loop.millis()));
+    }
+
+    loop.runTimer(50);
+
+    assertThat(timesMs).hasSize(3200).allMatch(it -> it >= 1000 && it < 1125);
+    assertThat(timesMs.stream().distinct()).hasSize(50);
+  }
+
+  @Test
   void anApplicationWithoutPresenceSendsNoMarkers() {
     EmbeddedChannel unpinged = new EmbeddedChannel();
 
-    new SocketPulse(unpinged, loop, () -> {}).wroteMessage(1 << 20);
+    new SocketPulse(unpinged, loop, rounds, () -> {}).wroteMessage(1 << 20);
 
     assertThat(unpinged.flushOutbound().outboundMessages()).isEmpty();
   }

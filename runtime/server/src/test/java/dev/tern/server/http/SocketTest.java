@@ -264,6 +264,18 @@ class SocketTest {
     assertThat(client.next().toString()).isEqualTo("{\"id\":-7,\"status\":\"ok\"}");
   }
 
+  @Test
+  void aWatcherIsSentItAsOftenAsHeAsksWithinBounds() throws Exception {
+    Client client = new Client();
+    JsonNode greeting = client.ask("{'id':0,'op':'hello','heartbeat':-7,'heartbeatMs':5}");
+    client.ask("{'id':1,'op':'watch','actor':'MultiLog','key':'beating','method':'entries'}");
+
+    assertThat(greeting.path("heartbeatMs").asLong()).isEqualTo(1000);
+    for (int i = 0; i < 3; i++) {
+      assertThat(client.next().toString()).isEqualTo("{\"id\":-7,\"status\":\"ok\"}");
+    }
+  }
+
   private static String multiAppend(int id, String key, String entry, boolean keyed) {
     return "{'id':%d,'op':'call','actor':'MultiLog','key':'%s','method':'append','args':['%s']%s}"
         .formatted(id, key, entry, keyed ? ",'idempotencyKey':'" + entry + "'" : "");

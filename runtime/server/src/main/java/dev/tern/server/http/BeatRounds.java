@@ -1,0 +1,67 @@
+package dev.tern.server.http;
+
+import dev.tern.core.call.LeasePlace;
+import dev.tern.core.port.Loop;
+import java.util.ArrayDeque;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Queue;
+import java.util.TreeMap;
+
+/**
+ * The timers of one loop's sockets. Waking the loop costs more than writing to a socket, so they
+ * run in batches. But a full node's would hold up its calls, so a round's batches are spread over
+ * that round. Use it only on its loop.
+ */
+final class BeatRounds {
+  /** A beat comes less than this before or after its time. */
+  static final long ROUND_MS = LeasePlace.ROUND_MS;
+
+  /** About a millisecond of writing. */
+  private static final int MOST_A_TURN = 64;
+
+  private final Loop loop;
+  private final NavigableMap<Long, Queue<Runnable>> byRound = new TreeMap<>();
+  private Loop.Timer timer = () -> {};
+  private long wakeAtMs = Long.MAX_VALUE;
+
+  BeatRounds(Loop loop) {
+    this.loop = loop;
+  }
+
+  void at(long dueMs, Runnable beat) {
+    long startMs = Math.floorDiv(dueMs, ROUND_MS) * ROUND_MS;
+    byRound.computeIfAbsent(startMs, _ -> new ArrayDeque<>()).add(beat);
+    if (startMs + ROUND_MS <= wakeAtMs) {
+      wakeAt(startMs);
+    }
+  }
+
+  private void runBatch() {
+    Map.Entry<Long, Queue<Runnable>> round = byRound.firstEntry();
+    Queue<Runnable> due = round.getValue();
+    int batches = Math.ceilDiv(due.size(), MOST_A_TURN);
+    long nowMs = loop.millis();
+    try {
+      for (int left = Math.ceilDiv(due.size(), batches); left > 0; left--) {
+        due.remove().run();
+      }
+    } finally {
+      if (due.isEmpty()) {
+        byRound.remove(round.getKey());
+        wakeAt(byRound.isEmpty() ? Long.MAX_VALUE : byRound.firstKey());
+      } else {
+        wakeAt(nowMs + (round.getKey() + ROUND_MS - nowMs) / batches);
+      }
+    }
+  }
+
+  private void wakeAt(long atMs) {
+    timer.cancel();
+    wakeAtMs = atMs;
+    if (atMs != Long.MAX_VALUE) {
+      // Never at once, so that the sockets are read between two batches.
+      timer = loop.schedule(Math.max(1, atMs * 1_000_000 - loop.nanos()), this::runBatch);
+    }
+  }
+}
