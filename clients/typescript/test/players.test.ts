@@ -100,9 +100,19 @@ describe("a player's client", { timeout: 60_000 }, () => {
     script.greeting.heartbeatMs = 3500;
     script.client.actor(SingleLog, "k").watching().entries(() => {});
     const socket = await script.asked();
-    t.mock.timers.enable({ apis: ["setTimeout"] });
+    const timers = new Set<{ leftMs: number; action: () => void }>();
+    t.mock.method(globalThis, "setTimeout", (action: () => void, leftMs: number) => {
+      return [...timers.add({ leftMs, action })].at(-1);
+    });
+    const clearReal = clearTimeout;
+    t.mock.method(globalThis, "clearTimeout", (it: never) => timers.delete(it) || clearReal(it));
     const pass = (ms: number) => {
-      for (let passedMs = 0; passedMs < ms; passedMs += 100) t.mock.timers.tick(100);
+      for (let passedMs = 0; passedMs < ms; passedMs += 100) {
+        for (const timer of [...timers]) {
+          timer.leftMs -= 100;
+          if (timer.leftMs <= 0 && timers.delete(timer)) timer.action();
+        }
+      }
     };
 
     for (let beats = 0; beats < 5; beats++) {
@@ -111,7 +121,7 @@ describe("a player's client", { timeout: 60_000 }, () => {
     }
     assert.deepEqual([socket.pings, socket.closed], [0, false]);
 
-    pass(1400);
+    pass(1500);
     assert.deepEqual([socket.pings, socket.closed], [1, true]);
   });
 
