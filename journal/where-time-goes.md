@@ -124,3 +124,30 @@ The machines differ, and many changes lie between the two, so no row is the gain
 
 A commit took 14 ms on those machines, and under 5 on one. Which part is the machines' own: a hop through the tunnel, the waking of a halted core, a sync, or steal that grows with a node's load?
 And which size of node, number of loops and beat makes most calls punctual there? One busy region at its real rate answers both, with two small ones for its standby.
+
+### The answer
+
+**The machines' own round trip is 2 to 3 ms when they are idle, and a third of them are much worse. So only the number of hops in series is ours to change.** All is of `814d4ef0`, once each.
+
+Ten idle machines of 8 cores, with a loop in C. The fifth that were slow had 0.5 cores of steal while they did nothing else.
+
+| ms: median, 90%, 99% | a sound machine | a slow one |
+| --- | --- | --- |
+| a TCP round trip within the site, of 100 bytes or 20 kB alike | 2.7, 3.8, 6 | 6, 12, 25 |
+| a round trip between two threads | 0.11, 0.3, 1.8 | 0.3, 3, 7 |
+| a timer's lateness | 0.14, 0.3, 2 | the same |
+| a real sync, to which the workload adds 1, 2.4 and 5 | 0.3, 0.5, 1.2 | 0.5, 3.5, 7 |
+
+Then one region took 120,000 calls a second, with a twenty-fifth of the actors and no fault. The first run was on used data, and 50 s longer.
+
+| servers | loops | updates on time | reads | a commit's median, ms | the control's | µs a call | writes to sockets a second |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 9 of 8 cores | 4 | 41% | 63% | 13.3 | 8.9 | 135 | 86,000 |
+| the same | 1 | 32% | 57% | 13.0 | 9.4 | 111 | 31,000 |
+| 12 of 3 cores | 1 | 17% | 45% | 15.7 | 7.9 | 113 | 38,000 |
+
+- We guessed that small machines, whose cores halt less, would lose less to steal. They lost as much for each core, and their threads waited for each other besides.
+- The control, which is two round trips and a sync, missed 11 of the busy region's 14 windows. Tern made four.
+- Leaving slow machines never settled: 10 to 15 shards moved each second.
+- The generator's lag was its machine's steal. Its p99 was 5 ms with 0.4 cores stolen, and 31 ms with 1.6.
+- The machines' kernels do not poll before they halt. We left that as their owner set it.
