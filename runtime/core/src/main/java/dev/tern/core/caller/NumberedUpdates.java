@@ -1,5 +1,7 @@
 package dev.tern.core.caller;
 
+import it.unimi.dsi.fastutil.longs.LongSortedSet;
+import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
 import dev.tern.api.Instances;
 import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.Answer;
@@ -225,6 +227,9 @@ final class NumberedUpdates {
     /** A shared actor's tasks have a floor of their own, which no tentative update holds down. */
     final TreeSet<Long> tasks = new TreeSet<>();
 
+    /** Numbers in the window that were refused or left in doubt. A copy would call them lost. */
+    final LongSortedSet givenUp = new LongAVLTreeSet();
+
     int tentative;
     long highestTentative;
 
@@ -318,6 +323,9 @@ final class NumberedUpdates {
     void close(long number) {
       window.remove(number);
       tasks.remove(number);
+      while (!givenUp.isEmpty() && givenUp.firstLong() < window.first()) {
+        givenUp.remove(givenUp.firstLong());
+      }
       if (window.span() == 0) {
         lanes.remove(actor);
         if (highestTentative > 0) {
@@ -347,6 +355,8 @@ final class NumberedUpdates {
         }
       }
       retriedFrom = retried.isEmpty() ? number : retried.getFirst();
+      givenUp.longStream().limit(CallMessage.Track.MOST_EXCEPTED + 1).forEach(retried::add);
+      retried.sort(null);
       trackedTo = highestTentative;
       issued.forgetBelow(window.first());
       host =
@@ -394,6 +404,9 @@ final class NumberedUpdates {
         pipeline.await(this, receipt);
         accept(it.withReceipt(receipt));
       } else {
+        if (!(answer instanceof Answer.Confirmed) && id.sequence() > pipeline.window.first()) {
+          pipeline.givenUp.add(id.sequence());
+        }
         pipeline.close(id.sequence());
         accept(answer);
       }

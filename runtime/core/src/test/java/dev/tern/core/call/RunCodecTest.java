@@ -27,6 +27,7 @@ final class RunCodecTest {
 
   private final SplittableRandom random = new SplittableRandom(1);
   private int oddsOfChange = 30;
+  private boolean pooled;
 
   @Test
   void everyCallOfARunArrivesAsItWouldAlone() {
@@ -98,10 +99,8 @@ final class RunCodecTest {
     if (odd() > 0) {
       return new Pooling.Page(odd(), number);
     }
-    // In stretches, so that both kinds of follower occur.
-    return number / 8 % 2 == 0
-        ? null
-        : new Pooling.Key(CallId.numbered(-number, odd()), number, odd());
+    pooled ^= odd() > 0;
+    return pooled ? new Pooling.Key(CallId.numbered(-number, odd()), number, odd()) : null;
   }
 
   private List<Call> calls(int count, ActorId actor) {

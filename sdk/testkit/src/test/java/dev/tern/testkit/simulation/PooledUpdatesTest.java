@@ -184,6 +184,19 @@ final class PooledUpdatesTest {
   }
 
   @Test
+  void butANumberThatWasTurnedAwayIsNotCountedAsLost() {
+    scenario.partition();
+    play(1);
+    Request garbled = Request.of(TickerType.TICK, KEY, new byte[0]);
+    Sent turnedAway = send(garbled, gateway.caller().newStream());
+    play(1);
+    scenario.world.runForMs(10_000);
+
+    assertThat(turnedAway.heard()).hasExactlyElementsOfTypes(Answer.Invalid.class);
+    assertThat(scenario.cluster.count(Event.UPDATE_LOST)).isZero();
+  }
+
+  @Test
   void theyNeedNoStore() {
     play(10);
     scenario.east.store().slowDown(60_000);
