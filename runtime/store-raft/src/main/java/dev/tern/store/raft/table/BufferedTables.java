@@ -13,7 +13,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -43,8 +42,7 @@ public final class BufferedTables implements Tables {
    * What a reader looks through, newest first. The base is pinned from before the fold, or an
    * append would be seen twice: frozen, and folded.
    */
-  private record Layers(
-      Memtable open, List<Frozen> frozen, RocksDatabase.View base, KeyFamilyIndex census) {
+  private record Layers(Memtable open, List<Frozen> frozen, RocksDatabase.View base) {
     /** The change that the frozen overlays make to a key, over its value in the base. */
     byte @Nullable [] over(int shard, byte[] key, byte @Nullable [] beneath) {
       byte[] value = beneath;
@@ -96,7 +94,6 @@ public final class BufferedTables implements Tables {
   private final AppliedState progress;
   private final long memoryBytes;
   private final long overlayBytes;
-  private final KeyFamilyIndex.Demand demand = new KeyFamilyIndex.Demand();
   private final SlabPool slabs = new SlabPool();
 
   private final MemtablePrefetch prefetch = new MemtablePrefetch(new Memtable(slabs));
@@ -135,7 +132,7 @@ public final class BufferedTables implements Tables {
     overlayBytes = (long) (memoryBytes * ThreadLocalRandom.current().nextDouble(0.6, 0.67));
     this.memoryBytes = memoryBytes;
     Arrays.setAll(shardLocks, shard -> new ReentrantLock());
-    layers = new Layers(new Memtable(slabs), List.of(), database.pin(), KeyFamilyIndex.NONE);
+    layers = new Layers(new Memtable(slabs), List.of(), database.pin());
     try {
       progress = new AppliedState(database);
     } catch (IOException e) {
@@ -246,7 +243,9 @@ public final class BufferedTables implements Tables {
     try (RocksDatabase.Cursor base = database.scan(seen.base(), shard, from, to)) {
       NavigableMap<byte[], KeyChange> newer = copyPage(seen.open(), shard, from, to, maxBytes);
       NavigableSet<byte[]> changed = new TreeSet<>(newer.navigableKeySet());
-      seen.frozen().forEach(it -> changed.addAll(it.rows.keys(shard, from, to)));
+      for (Frozen frozen : seen.frozen()) {
+        frozen.rows.rows(shard, from, to).forEach(it -> changed.add(it.key()));
+      }
       PageBuilder page = new PageBuilder(maxBytes);
       byte[] stored = base.key();
       while (!page.full() && (stored != null || !changed.isEmpty())) {
@@ -277,14 +276,14 @@ public final class BufferedTables implements Tables {
     PageBuilder live = new PageBuilder(maxBytes);
     shardLocks[shard].lock();
     try {
-      for (byte[] key : open.keys(shard, from, to)) {
+      for (Memtable.Row row : open.rows(shard, from, to)) {
         if (live.full()) {
           break;
         }
-        KeyChange change = Objects.requireNonNull(open.get(shard, key));
-        changes.put(key, change);
+        KeyChange change = open.changeOf(shard, row);
+        changes.put(row.key(), change);
         if (change.operation() != Operation.DELETE) {
-          live.add(key, change.value());
+          live.add(row.key(), change.value());
         }
       }
       return changes;
@@ -397,7 +396,7 @@ public final class BufferedTables implements Tables {
     Frozen newest = new Frozen(rows, progress.rows(), spanNanos, view);
     synchronized (this) {
       List<Frozen> frozen = Stream.concat(Stream.of(newest), layers.frozen().stream()).toList();
-      layers = new Layers(new Memtable(slabs), frozen, layers.base(), layers.census());
+      layers = new Layers(new Memtable(slabs), frozen, layers.base());
     }
     foldUrgent = false;
     startFold();
@@ -429,14 +428,11 @@ public final class BufferedTables implements Tables {
     oldest.tried = true;
     WriteThrottle trickle =
         new WriteThrottle(again ? 0 : oldest.spanNanos, () -> foldUrgent || closing);
-    // What a failed attempt did to the database is not known, so the census starts afresh.
-    KeyFamilyIndex census = (again ? KeyFamilyIndex.NONE : from.census()).copy();
     // It may have failed after its run was added, and a second would double every append.
     if (!again || !AppliedState.isStored(oldest.progress, database)) {
-      database.ingest(rows -> writeRun(oldest.rows, oldest.progress, census.noting(rows), trickle));
+      database.ingest(rows -> writeRun(oldest.rows, oldest.progress, rows, trickle));
     }
     Check.that(AppliedState.isStored(oldest.progress, database), "a fold did not store its index");
-    census.widen(demand, database);
     if (oldest.view != null) {
       oldest.view.pinNow();
     }
@@ -445,7 +441,7 @@ public final class BufferedTables implements Tables {
     try {
       synchronized (this) {
         List<Frozen> left = layers.frozen().subList(0, layers.frozen().size() - 1);
-        layers = new Layers(layers.open(), List.copyOf(left), base, census);
+        layers = new Layers(layers.open(), List.copyOf(left), base);
       }
     } finally {
       reading.writeLock().unlock();
@@ -462,42 +458,22 @@ public final class BufferedTables implements Tables {
     for (int part = 0; part < RocksDatabase.PARTS; part++) {
       for (int shard = part; shard < AppliedState.SHARDS; shard += RocksDatabase.PARTS) {
         prefetch.touched = frozen.prefetch(shard);
-        for (byte[] key : frozen.keys(shard, LOWEST_KEY, null)) {
+        for (Memtable.Row row : frozen.rows(shard, LOWEST_KEY, null)) {
           if (++written % KEYS_A_STEP == 0) {
             trickle.reach((double) written / keys);
           }
-          KeyChange change = Objects.requireNonNull(frozen.get(shard, key));
-          rows.add(change.operation(), RocksDatabase.rowKey(shard, key), change.value());
+          KeyChange change = frozen.changeOf(shard, row);
+          byte[] key = RocksDatabase.rowKey(shard, row.key());
+          // A key that came and went since the last fold leaves no tombstone for scans to step
+          // over. To ask costs a tenth as much here, many at a time, as it does at the delete.
+          if (change.operation() != Operation.DELETE || database.mayHold(key)) {
+            rows.add(change.operation(), key, change.value());
+          }
         }
       }
     }
     for (Entry row : progressRows) {
       rows.add(Operation.PUT, row.key(), row.value());
-    }
-  }
-
-  /**
-   * For the writer, which must not wait here: a reader may be waiting for the shard that it holds.
-   */
-  private boolean surelyNotBeneath(int shard, byte[] key) {
-    if (!reading.readLock().tryLock()) {
-      return false;
-    }
-    try {
-      byte[] row = RocksDatabase.rowKey(shard, key);
-      for (Frozen frozen : layers.frozen()) {
-        if (frozen.rows.holds(shard, key)) {
-          return false;
-        }
-      }
-      if (layers.census().covers(row)) {
-        return !layers.census().holds(row);
-      }
-      demand.add(row);
-      // A key that was not written lately is nearly always there, and asking is costly.
-      return layers.open().holds(shard, key) && !database.mayHold(row);
-    } finally {
-      reading.readLock().unlock();
     }
   }
 
@@ -539,14 +515,6 @@ public final class BufferedTables implements Tables {
     @Override
     public void write(
         Operation operation, byte[] bytes, int keyAt, int keyLength, int valueAt, int valueLength) {
-      if (operation == Operation.DELETE) {
-        // A key that comes and goes between two folds leaves no tombstone for scans to step over.
-        byte[] key = Arrays.copyOfRange(bytes, keyAt, keyAt + keyLength);
-        if (surelyNotBeneath(shard, key)) {
-          overlay.forget(shard, key);
-          return;
-        }
-      }
       overlay.write(shard, operation, bytes, keyAt, keyLength, valueAt, valueLength);
     }
 

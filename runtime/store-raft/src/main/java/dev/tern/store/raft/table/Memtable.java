@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * <p>One thread writes. Others may read any shard that it is not writing.
  */
 final class Memtable {
+  /** A changed key, and where its change is. */
+  record Row(byte[] key, int slot) {}
+
   // A slot is six integers.
   private static final int HASH = 0;
   private static final int KEY_LENGTH_AND_OPERATION = 1;
@@ -120,59 +123,41 @@ final class Memtable {
         : chains.prefetch(table[slot + HEAD]) + chains.prefetch(table[slot + LAST]);
   }
 
-  /** Drops a key's change, as if it had never been written. */
-  void forget(int shard, byte[] key) {
-    int[] table = tables[shard];
-    int gap = find(table, hash(key, 0, key.length), key, 0, key.length);
-    if (table[gap + HASH] == VACANT) {
-      return;
-    }
-    chains.free(table[gap + HEAD], table[gap + LAST]);
-    keyCounts[shard]--;
-    // Later keys that probed past this slot move back, or they could no longer be found.
-    for (int slot = after(table, gap); table[slot + HASH] != VACANT; slot = after(table, slot)) {
-      int fromHome = Math.floorMod(slot - home(table, table[slot + HASH]), table.length);
-      if (fromHome >= Math.floorMod(slot - gap, table.length)) {
-        System.arraycopy(table, slot, table, gap, STRIDE);
-        gap = slot;
-      }
-    }
-    table[gap + HASH] = VACANT;
-  }
-
-  boolean holds(int shard, byte[] key) {
-    int[] table = tables[shard];
-    return table[find(table, hash(key, 0, key.length), key, 0, key.length) + HASH] != VACANT;
-  }
-
   @Nullable KeyChange get(int shard, byte[] key) {
     int[] table = tables[shard];
     int slot = find(table, hash(key, 0, key.length), key, 0, key.length);
-    if (table[slot + HASH] == VACANT) {
-      return null;
-    }
-    byte[] value = chains.read(table[slot + HEAD], key.length, table[slot + SIZE] - key.length);
+    return table[slot + HASH] == VACANT ? null : changeAt(table, slot);
+  }
+
+  /** For a row of a shard that has not been written since it was listed. */
+  KeyChange changeOf(int shard, Row row) {
+    return changeAt(tables[shard], row.slot);
+  }
+
+  private KeyChange changeAt(int[] table, int slot) {
+    int keyLength = keyLength(table, slot);
+    byte[] value = chains.read(table[slot + HEAD], keyLength, table[slot + SIZE] - keyLength);
     return new KeyChange(operation(table, slot), value);
   }
 
   /** A shard's changed keys in order, from {@code from} and below {@code to} if that is given. */
-  List<byte[]> keys(int shard, byte[] from, byte @Nullable [] to) {
+  List<Row> rows(int shard, byte[] from, byte @Nullable [] to) {
     int[] table = tables[shard];
     int lowest = prefix(from, 0, from.length);
     int highest = to == null ? Integer.MAX_VALUE : prefix(to, 0, to.length);
-    List<byte[]> keys = new ArrayList<>();
+    List<Row> rows = new ArrayList<>();
     for (int slot = 0; slot < table.length; slot += STRIDE) {
       int prefix = table[slot + KEY_PREFIX];
       if (table[slot + HASH] != VACANT && prefix >= lowest && prefix <= highest) {
         byte[] key = chains.read(table[slot + HEAD], 0, keyLength(table, slot));
         if (Arrays.compareUnsigned(key, from) >= 0
             && (to == null || Arrays.compareUnsigned(key, to) < 0)) {
-          keys.add(key);
+          rows.add(new Row(key, slot));
         }
       }
     }
-    keys.sort(Arrays::compareUnsigned);
-    return keys;
+    rows.sort((one, other) -> Arrays.compareUnsigned(one.key, other.key));
+    return rows;
   }
 
   long keyCount() {

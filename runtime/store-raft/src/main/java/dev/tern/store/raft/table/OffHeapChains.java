@@ -82,15 +82,10 @@ final class OffHeapChains {
   void cut(int last, int oldLast) {
     int rest = next(last);
     if (rest != NONE) {
-      free(rest, oldLast);
+      link(oldLast, firstFree);
+      firstFree = rest;
       link(last, NONE);
     }
-  }
-
-  /** Frees a whole chain. */
-  void free(int head, int last) {
-    link(last, firstFree);
-    firstFree = head;
   }
 
   byte[] read(int head, int from, int length) {

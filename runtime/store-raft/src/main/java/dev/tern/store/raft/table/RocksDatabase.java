@@ -5,7 +5,6 @@ import dev.tern.core.store.Store;
 import dev.tern.store.raft.group.CorruptData;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -255,19 +254,6 @@ final class RocksDatabase implements AutoCloseable {
   /** False only if the row is surely absent. It never reads the disk. */
   boolean mayHold(byte[] rowKey) {
     return rocks.keyMayExist(rowKey, null);
-  }
-
-  /** The keys of up to so many rows that start with a prefix. */
-  List<byte[]> rowKeys(byte[] prefix, int most) throws IOException {
-    byte[] end = Arrays.copyOf(prefix, prefix.length);
-    end[end.length - 1]++;
-    List<byte[]> keys = new ArrayList<>();
-    try (Cursor cursor = new Cursor(latest, prefix, end)) {
-      for (; keys.size() < most && cursor.key() != null; cursor.rows.next()) {
-        keys.add(cursor.rows.key());
-      }
-    }
-    return keys;
   }
 
   Cursor scan(View view, int shard, byte[] from, byte[] to) {

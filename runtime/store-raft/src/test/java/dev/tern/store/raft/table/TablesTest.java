@@ -101,21 +101,6 @@ class TablesTest {
   }
 
   @Test
-  void keysThatComeAndGoNeverFillTheOverlay() throws IOException {
-    try (Tables tables = open(WritePath.FOLDED, "live")) {
-      for (int index = 1; index <= 20_000; index++) {
-        Write put = new Write(Operation.PUT, "k" + index, "v".repeat(300));
-        apply(tables, index, put, new Write(Operation.DELETE, "k" + (index - 50), ""));
-      }
-      assertThat(scanAll(tables, "", "z", 1000)).hasSize(50);
-    }
-    try (Tables tables = open(WritePath.FOLDED, "live")) {
-      assertThat(tables.appliedIndex()).as("the index of the last fold").isZero();
-    }
-  }
-
-  /** Few keys and many deletes, so that the census of their family decides about tombstones. */
-  @Test
   void aDeletedKeyStaysDeletedWhicheverFoldItWasWrittenIn() throws IOException {
     Random random = new Random(2);
     TreeMap<String, String> model = new TreeMap<>();
@@ -135,6 +120,20 @@ class TablesTest {
         assertThat(get(tables, key)).isEqualTo(model.get(key));
       }
       assertThat(scanAll(tables, "", "z", 1000)).containsExactlyElementsOf(model.entrySet());
+    }
+  }
+
+  @Test
+  void keysThatComeAndGoBetweenTwoFoldsLeaveNothingInTheFiles() throws IOException {
+    try (Tables tables = open(WritePath.FOLDED, "live")) {
+      for (int index = 1; index <= 200; index++) {
+        String key = new Random(index).longs(20).boxed().toList().toString();
+        apply(tables, 2 * index - 1, new Write(Operation.PUT, key, "v"));
+        apply(tables, 2 * index, new Write(Operation.DELETE, key, ""));
+      }
+      tables.flush();
+
+      assertThat(tables.sizeBytes()).isLessThan(20_000);
     }
   }
 
