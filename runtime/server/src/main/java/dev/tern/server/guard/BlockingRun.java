@@ -35,8 +35,14 @@ final class BlockingRun {
   /** By the class of the work, how many carriers it kept at the last tick. */
   private static volatile Map<Class<?>, Integer> keptByKind = Map.of();
 
+  private static final Thread WATCH =
+      Thread.ofPlatform().name("tern-blocking-watch").daemon().unstarted(BlockingRun::tickAll);
+
+  /** Whether the watch is about to sleep until there is a run again. */
+  private static volatile boolean unwatched;
+
   static {
-    Thread.ofPlatform().name("tern-blocking-watch").daemon().start(BlockingRun::tickAll);
+    WATCH.start();
   }
 
   private final Thread thread = Thread.currentThread();
@@ -83,6 +89,9 @@ final class BlockingRun {
     CURRENT.set(run);
     try {
       ALL.add(run);
+      if (unwatched) {
+        LockSupport.unpark(WATCH);
+      }
       while (keptByKind.getOrDefault(run.kind, 0) >= SpareCarriers.MOST_OF_A_KIND) {
         Thread.sleep(TURN_MS);
       }
@@ -223,7 +232,15 @@ final class BlockingRun {
   private static void tickAll() {
     int keptCarriers = 0;
     while (true) {
-      LockSupport.parkNanos(TURN_MS * 1_000_000);
+      unwatched = keptCarriers == 0;
+      while (unwatched && ALL.isEmpty()) {
+        LockSupport.park();
+      }
+      unwatched = false;
+      long untilNanos = System.nanoTime() + TURN_MS * 1_000_000;
+      while (untilNanos - System.nanoTime() > 0) {
+        LockSupport.parkNanos(untilNanos - System.nanoTime());
+      }
       try {
         Map<Class<?>, Integer> byKind = new HashMap<>();
         for (BlockingRun run : ALL) {

@@ -20,7 +20,12 @@ public final class GuestRoom {
 
   private static final long MEASURE_EVERY_NANOS = 1_000_000_000;
 
+  /** While there is plenty of room, the store's files are added up only so often. */
+  private static final int MEASURES_A_WALK = 30;
+
   private final Path store;
+  private long ownBytes;
+  private int measuresToWalk;
   private long measureAtNanos = System.nanoTime();
   private volatile long lackingBytes;
 
@@ -38,7 +43,12 @@ public final class GuestRoom {
   public boolean isShort() {
     if (System.nanoTime() - measureAtNanos >= 0) {
       measureAtNanos = System.nanoTime() + MEASURE_EVERY_NANOS;
-      note(NodeRoom.bytesIn(store.toFile()), DurableFolders.usableBytes(store));
+      long freeBytes = DurableFolders.usableBytes(store);
+      if (--measuresToWalk <= 0 || freeBytes < 2 * reserveBytes(ownBytes)) {
+        measuresToWalk = MEASURES_A_WALK;
+        ownBytes = NodeRoom.bytesIn(store.toFile());
+      }
+      note(ownBytes, freeBytes);
     }
     return lackingBytes > 0;
   }

@@ -328,7 +328,7 @@ final class AdmittedReplica {
     return wanted && logBytes < usableBytes() / FREE_DISK_PARTS;
   }
 
-  /** To measure it reads the table of mounts, which is too slow for every tick. */
+  /** It asks the disk, which is too slow for every tick. */
   private long usableBytes() {
     if (context.nowMs() >= measureDiskAtMs) {
       measureDiskAtMs = context.nowMs() + MEASURE_DISK_EVERY_MS;

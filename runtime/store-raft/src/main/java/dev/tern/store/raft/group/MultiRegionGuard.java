@@ -39,8 +39,7 @@ final class MultiRegionGuard {
 
   /** Whether a group that may spread has all these members in this replica's region. */
   static boolean isHomebound(ReplicaContext context, GroupMembers roster) {
-    return context.settings().isWideArea()
-        && roster.everyone().stream().allMatch(it -> it.region().equals(context.self().region()));
+    return context.settings().isWideArea() && roster.isAllIn(context.self().region());
   }
 
   /** Whether the message has been dealt with, and must reach nothing else. */

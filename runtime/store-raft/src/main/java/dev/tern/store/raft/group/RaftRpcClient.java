@@ -22,6 +22,7 @@ import dev.tern.store.raft.group.jraft.PeerIds;
 import dev.tern.store.raft.group.jraft.TernNodeOptions.Courier;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -280,9 +281,9 @@ final class RaftRpcClient implements Courier {
   /** Those of the members, other than this one, to whom JRaft has sent nothing of late. */
   List<Address> neglected(Collection<Address> members) {
     long sinceMs = context.nowMs() - context.tickMs();
-    return members.stream()
-        .filter(it -> appendedMs.getOrDefault(it, Long.MAX_VALUE) < sinceMs)
-        .toList();
+    List<Address> neglected = new ArrayList<>(members);
+    neglected.removeIf(it -> appendedMs.getOrDefault(it, Long.MAX_VALUE) >= sinceMs);
+    return neglected;
   }
 
   /** Whether a follower that still answers is fetching the snapshot, or is about to. */
@@ -292,8 +293,8 @@ final class RaftRpcClient implements Courier {
   }
 
   private boolean isInstalling(Address member) {
-    return pending.values().stream()
-        .anyMatch(call -> call.kind() == Kind.INSTALL_SNAPSHOT && call.to().equals(member));
+    return !matching(call -> call.kind() == Kind.INSTALL_SNAPSHOT && call.to().equals(member))
+        .isEmpty();
   }
 
   /** The followers that still answer, and are catching up from a snapshot. */
@@ -400,7 +401,13 @@ final class RaftRpcClient implements Courier {
   }
 
   private List<Call> matching(Predicate<Call> chosen) {
-    return pending.values().stream().filter(chosen).toList();
+    List<Call> found = new ArrayList<>(0);
+    for (Call call : pending.values()) {
+      if (chosen.test(call)) {
+        found.add(call);
+      }
+    }
+    return found;
   }
 
   private void failAll(Predicate<Call> chosen, String reason) {

@@ -42,7 +42,11 @@ import org.jspecify.annotations.Nullable;
  *     one too. They are all of the snapshot's term, and none changes the members.
  */
 record SnapshotManifest(
-    SnapshotMeta meta, Map<String, Integer> checksums, long bytes, long reachIndex) {
+    SnapshotMeta meta,
+    Map<String, Integer> checksums,
+    long bytes,
+    long reachIndex,
+    GroupMembers roster) {
   private static final String PREFIX = "snapshot_";
   private static final String MANIFEST = "manifest";
   private static final String LISTING = "__raft_snapshot_meta";
@@ -55,6 +59,15 @@ record SnapshotManifest(
   private static final long REST_NANOS_A_BYTE = 10;
 
   private static final long LONGEST_REST_NANOS = 40_000_000;
+
+  SnapshotManifest(SnapshotMeta meta, Map<String, Integer> checksums, long bytes, long reachIndex) {
+    this(
+        meta,
+        checksums,
+        bytes,
+        reachIndex,
+        new GroupMembers(addresses(meta.getPeersList()), addresses(meta.getOldPeersList())));
+  }
 
   static Path folder(Path snapshots, long index) {
     return snapshots.resolve(PREFIX + index);
@@ -248,10 +261,6 @@ record SnapshotManifest(
 
   LogPosition position() {
     return new LogPosition(meta.getLastIncludedTerm(), meta.getLastIncludedIndex());
-  }
-
-  GroupMembers roster() {
-    return new GroupMembers(addresses(meta.getPeersList()), addresses(meta.getOldPeersList()));
   }
 
   private static List<Address> addresses(List<String> peers) {

@@ -36,7 +36,21 @@ public record GroupMembers(List<Address> members, List<Address> former) {
   }
 
   public boolean spansRegions() {
-    return everyone().stream().map(Address::region).distinct().count() > 1;
+    List<Address> some = members.isEmpty() ? former : members;
+    return !some.isEmpty() && !isAllIn(some.getFirst().region());
+  }
+
+  public boolean isAllIn(String region) {
+    return isAllIn(members, region) && isAllIn(former, region);
+  }
+
+  private static boolean isAllIn(List<Address> list, String region) {
+    for (Address member : list) {
+      if (!member.region().equals(region)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   public boolean isOnly(Address member) {

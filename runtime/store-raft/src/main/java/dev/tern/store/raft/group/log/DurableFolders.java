@@ -3,6 +3,7 @@ package dev.tern.store.raft.group.log;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
@@ -47,7 +48,10 @@ public final class DurableFolders {
   /** The room left on a path's disk, or 0 if the disk will not say. */
   public static long usableBytes(Path path) {
     try {
-      return Files.getFileStore(path).getUsableSpace();
+      // A file store reads the whole table of mounts first.
+      return path.getFileSystem().equals(FileSystems.getDefault())
+          ? path.toFile().getUsableSpace()
+          : Files.getFileStore(path).getUsableSpace();
     } catch (IOException e) {
       return 0;
     }

@@ -82,6 +82,10 @@ public final class SegmentLog implements LogStorage, Closeable {
   private volatile LogPosition applied = LogPosition.NONE;
   private volatile Consumer<LogPosition> onSynced = _ -> {};
   private volatile long writtenBytes;
+
+  /** In all segments but the newest. Every tick asks, and a standby's log has hundreds. */
+  private volatile long earlierBytes;
+
   private volatile long lastSyncNanos;
   private volatile long syncStartNanos;
   private volatile boolean syncing;
@@ -107,6 +111,7 @@ public final class SegmentLog implements LogStorage, Closeable {
       last = segment.last();
       sinceSnapshotBytes += segment.firstIndex > snapshot.index() ? segment.usedBytes() : 0;
     }
+    measureEarlier();
     nextIndex = next;
     writtenBytes = sinceSnapshotBytes;
     rosters.headMap(getFirstLogIndex()).clear();
@@ -236,7 +241,14 @@ public final class SegmentLog implements LogStorage, Closeable {
   }
 
   public long sizeBytes() {
-    return segments.values().stream().mapToLong(Segment::usedBytes).sum();
+    Map.Entry<Long, Segment> newest = segments.lastEntry();
+    return newest == null ? 0 : earlierBytes + newest.getValue().usedBytes();
+  }
+
+  /** Call it whenever a segment has come or gone. */
+  private void measureEarlier() {
+    earlierBytes =
+        segments.descendingMap().values().stream().skip(1).mapToLong(Segment::usedBytes).sum();
   }
 
   /** How long the last append took, or the one under way has taken if that is longer. */
@@ -398,6 +410,7 @@ public final class SegmentLog implements LogStorage, Closeable {
   private Segment startSegment() throws IOException {
     while (!segments.isEmpty() && mayDrop(segments.firstEntry().getValue())) {
       Segment old = segments.pollFirstEntry().getValue();
+      earlierBytes -= segments.isEmpty() ? 0 : old.usedBytes();
       rosters.headMap(old.nextIndex()).clear();
       old.close();
       if (old.firstIndex < freshFromIndex) {
@@ -417,6 +430,7 @@ public final class SegmentLog implements LogStorage, Closeable {
     spares.moveTo(path);
     Segment segment = Segment.open(path);
     segments.put(segment.firstIndex, segment);
+    measureEarlier();
     DurableFolders.sync(folder);
     return segment;
   }
@@ -466,6 +480,7 @@ public final class SegmentLog implements LogStorage, Closeable {
       doomed.close();
       Files.delete(doomed.path);
     }
+    measureEarlier();
     DurableFolders.sync(folder);
     Map.Entry<Long, Segment> newest = segments.lastEntry();
     if (newest != null) {
