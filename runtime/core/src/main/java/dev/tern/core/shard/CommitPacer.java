@@ -44,6 +44,12 @@ final class CommitPacer {
    */
   private static final double LEAST_EARLY_SHARE = 0.08;
 
+  /**
+   * It may then fall to one part in this many. Under a light load the share is of a few calls, and
+   * one host that leaves the long beat by chance doubles the rounds of all.
+   */
+  private static final int EARLY_SHARE_SLACK = 4;
+
   /** Under a lighter load a doze would save little, and might slow a lone caller. */
   private static final int LEAST_SHARDS_TO_DOZE = 3;
 
@@ -58,6 +64,7 @@ final class CommitPacer {
   private double lateShare;
   private double meanEarlyOutputs;
   private double meanOutputs;
+  private boolean callsOverlap;
   private boolean erratic;
 
   /** The beat for which the loop last dozed. */
@@ -87,9 +94,17 @@ final class CommitPacer {
     return host.loop().nanos() - 2 * longIntervalNanos;
   }
 
-  /** Whether a commit is likely to be confirmed before the next beat. */
-  boolean confirmsInTime() {
-    return meanCommitNanos < (unhurried() ? longIntervalNanos : intervalNanos) * 5 / 6;
+  /**
+   * For how many commits reads may be waiting at once, in place of fence checks. While calls keep
+   * coming they wait for up to a long beat, whichever beat commits are on. It is 0 if a commit is
+   * likely to take longer than they may wait.
+   */
+  int mostRides() {
+    long patienceNanos = gathers() ? longIntervalNanos : intervalNanos;
+    if (meanCommitNanos >= patienceNanos * 5 / 6) {
+      return 0;
+    }
+    return gathers() ? (int) Math.max(1, patienceNanos / beatNanos()) : 1;
   }
 
   /** Whether a time is past, or so near that only the jitter of timers sets it apart from now. */
@@ -134,6 +149,12 @@ final class CommitPacer {
   void gathered(int earlyOutputs, int carriedOutputs) {
     meanEarlyOutputs += (earlyOutputs - meanEarlyOutputs) * AWAKE_ONE_IN / 64;
     meanOutputs += (carriedOutputs - meanOutputs) * AWAKE_ONE_IN / 64;
+    // Few calls come during a very quick commit, however they are sent.
+    double leastShare = Math.min(LEAST_EARLY_SHARE, meanCommitNanos / 4.0 / longIntervalNanos);
+    double leastOutputs = leastShare * meanOutputs;
+    // No higher, so that it soon falls once callers begin to wait.
+    meanEarlyOutputs = Math.min(meanEarlyOutputs, 2 * leastOutputs);
+    callsOverlap = meanEarlyOutputs > leastOutputs / (callsOverlap ? EARLY_SHARE_SLACK : 1);
     if (dozesOnceGathered) {
       dozesOnceGathered = false;
       dozeUntilBeat();
@@ -166,7 +187,7 @@ final class CommitPacer {
     long nowNanos = host.loop().nanos();
     long waitNanos = waitNanos(lastSealNanos, false, 0);
     long leadNanos = intervalNanos / 32 + Math.min(host.reads().lead().nanos(), beatNanos() / 3);
-    long holdNanos = unhurried() ? leadNanos + longIntervalNanos * 3 / 4 : 0;
+    long holdNanos = gathers() ? leadNanos + longIntervalNanos * 3 / 4 : 0;
     if (host.loop().doze(waitNanos - leadNanos, holdNanos)) {
       dozedForNanos = nowNanos + waitNanos;
     }
@@ -174,11 +195,14 @@ final class CommitPacer {
 
   /** Whether the beat is long. */
   boolean unhurried() {
-    // Few calls come during a very quick commit, however they are sent.
-    double leastShare = Math.min(LEAST_EARLY_SHARE, meanCommitNanos / 4.0 / longIntervalNanos);
+    return gathers() && !erratic;
+  }
+
+  /** Whether waiting gathers more calls, and most of them have the time for it. */
+  boolean gathers() {
     // Only commits are measured, so what they showed says nothing of later callers who only read.
     boolean writing = host.loop().nanos() - committedAtNanos < 4 * longIntervalNanos;
-    return writing && !distant && !slow && !erratic && meanEarlyOutputs > leastShare * meanOutputs;
+    return writing && !distant && !slow && callsOverlap;
   }
 
   /**
@@ -223,7 +247,8 @@ final class CommitPacer {
     long beatNanos = beatNanos();
     long dozeNanos = dozedForNanos - lastNanos;
     boolean overslept = dozeNanos > beatNanos / 8 && sinceNanos >= dozeNanos;
-    if (stretchedNanos > beatNanos || sinceNanos >= 2 * beatNanos || overslept) {
+    boolean afterLull = sinceNanos >= 2 * beatNanos && !gathers();
+    if (stretchedNanos > beatNanos || afterLull || overslept) {
       return Math.max(0, stretchedNanos - sinceNanos);
     }
     // Regions take turns, in case they share a machine or a link.

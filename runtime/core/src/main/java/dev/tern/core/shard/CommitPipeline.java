@@ -228,7 +228,7 @@ public final class CommitPipeline {
   }
 
   private void seal() {
-    reads.sealing(gate, flights.isEmpty() && cadence.confirmsInTime());
+    reads.sealing(gate, flights.size());
     for (int i = 0; i < touched.size(); i++) {
       touched.get(i).finishBatch();
     }

@@ -19,12 +19,12 @@ import org.jspecify.annotations.Nullable;
  * open commit, which retries, and ends epochs in the order of their commits.
  *
  * <p>A commit checks its epochs too. So answers that are due on the same beat as a commit ride on
- * it, and save the messages of a check. If it is not confirmed by the next beat, they get a check
- * of their own after all, so that a slow disk costs them no more than that beat.
+ * it, and save the messages of a check. If it is not confirmed in time, they get a check of their
+ * own after all, so that a slow disk costs them no more than a long beat.
  */
 final class ReadGate {
   /** Answers that wait for the commit which has the given gate. */
-  private record Riders(OutputGate commit, List<Shard> shards, OutputGate held) {}
+  private record Riders(long number, OutputGate commit, List<Shard> shards, OutputGate held) {}
 
   /** A fence check on its way. */
   private static final class Pending {
@@ -56,7 +56,7 @@ final class ReadGate {
 
   private OutputGate gate = new OutputGate();
   private final ArrayDeque<Pending> inFlight = new ArrayDeque<>(1);
-  private @Nullable Riders riders;
+  private final ArrayDeque<Riders> riders = new ArrayDeque<>(2);
 
   private long sent;
   private long lastSentNanos;
@@ -89,11 +89,11 @@ final class ReadGate {
     return check
         >= (inFlight.peek() instanceof Pending oldest
             ? oldest.number
-            : riders == null ? sent : sent - 1);
+            : riders.peek() instanceof Riders first ? first.number() : sent);
   }
 
   boolean idle() {
-    return inFlight.isEmpty() && riders == null && shards.isEmpty();
+    return inFlight.isEmpty() && riders.isEmpty() && shards.isEmpty();
   }
 
   /** For how long the oldest check has gone unanswered, or 0. */
@@ -104,31 +104,41 @@ final class ReadGate {
   /**
    * Call this just before a commit is sealed, while shards may still join it.
    *
-   * @param prompt whether it is likely to be confirmed before the next beat
+   * @param commitsAhead how many are still unconfirmed
    */
-  void sealing(OutputGate commit, boolean prompt) {
+  void sealing(OutputGate commit, int commitsAhead) {
     if (!due()) {
+      if (idle() && cadence.gathers()) {
+        lastSentNanos = host.loop().nanos(); // So that the next reads wait for the next beat.
+      }
       return;
     }
-    if (timer != null) {
-      timer.cancel();
-      timer = null;
-    }
-    if (!prompt || riders != null || !inFlight.isEmpty()) {
+    cancelTimer();
+    if (commitsAhead >= cadence.mostRides() || !inFlight.isEmpty()) {
       send();
       return;
     }
     shards.forEach(Shard::touch);
-    riders = new Riders(commit, shards, gate);
+    riders.add(new Riders(sent, commit, shards, gate));
     startNext();
     schedule();
   }
 
   /** Call this once a commit is confirmed, and the shards that it found stale are closed. */
   void confirmed(OutputGate commit) {
-    if (riders instanceof Riders arrived && arrived.commit() == commit) {
-      riders = null;
+    if (riders.peek() instanceof Riders arrived && arrived.commit() == commit) {
+      riders.remove();
+      if (!due()) {
+        cancelTimer();
+      }
       arrived.held().open();
+    }
+  }
+
+  private void cancelTimer() {
+    if (timer != null) {
+      timer.cancel();
+      timer = null;
     }
   }
 
@@ -142,7 +152,7 @@ final class ReadGate {
   }
 
   private boolean due() {
-    return inFlight.size() < cadence.mostChecks() && (riders != null || !shards.isEmpty());
+    return inFlight.size() < cadence.mostChecks() && (!riders.isEmpty() || !shards.isEmpty());
   }
 
   private void schedule() {
@@ -168,8 +178,7 @@ final class ReadGate {
   }
 
   private void send() {
-    if (riders instanceof Riders overdue) {
-      riders = null;
+    while (riders.pollLast() instanceof Riders overdue) {
       overdue.shards().stream().filter(shard -> shard.joinCheck(sent)).forEach(shards::add);
       gate = overdue.held().followedBy(gate);
     }

@@ -21,12 +21,16 @@ final class LongBeatTest {
   private int hostsStarted;
   private int commits;
   private int reads;
+  private int checks;
+  private int answeredQueries;
+  private boolean querying;
   private int nextEntry = 1;
   private int stallEvery = Integer.MAX_VALUE;
   private final Scenario scenario = new Scenario(new Observed());
 
   @BeforeEach
   void slowTheStore() {
+    scenario.settled(scenario.inWest, Requests.append("idle", 1, 0));
     scenario.west.store().slowDown(BEAT_MS / 2);
   }
 
@@ -42,6 +46,27 @@ final class LongBeatTest {
     stallEvery = Integer.MAX_VALUE;
     commitsUnderLoad(700);
     assertThat(commitsUnderLoad(100)).isBetween(49, 51);
+  }
+
+  @Test
+  void queriesRideOnCommitsThatOutlastTheShortBeat() {
+    stallEvery = 15;
+    commitsUnderLoad(500);
+    stallEvery = Integer.MAX_VALUE;
+    scenario.west.store().slowDown(BEAT_MS * 5 / 8);
+    commitsUnderLoad(100);
+    querying = true;
+    checks = 0;
+
+    assertThat(commitsUnderLoad(50)).isBetween(49, 51);
+    assertThat(checks).isZero();
+    assertThat(answeredQueries).isGreaterThan(470);
+
+    scenario.west.store().slowDown(20 * BEAT_MS);
+    answeredQueries = 0;
+    commitsUnderLoad(6);
+
+    assertThat(answeredQueries).isGreaterThan(35);
   }
 
   @Test
@@ -88,6 +113,9 @@ final class LongBeatTest {
     int before = commits;
     for (int i = 0; i < 10 * beats; i++) {
       scenario.inWest.caller().call(nextUpdate(), _ -> {});
+      if (querying) {
+        scenario.inWest.caller().call(Requests.look("idle"), _ -> answeredQueries++);
+      }
       scenario.world.runForMs(BEAT_MS / 10);
     }
     return commits - before;
@@ -105,6 +133,12 @@ final class LongBeatTest {
         return store;
       }
       return new ForwardingStore(store) {
+        @Override
+        public void check(int group, Commit commit, Consumer<Result<int[]>> done) {
+          checks++;
+          super.check(group, commit, done);
+        }
+
         @Override
         public void commit(int group, Commit commit, Consumer<Result<int[]>> done) {
           long stallMs = ++commits % stallEvery == 0 ? 3 * BEAT_MS : 0;

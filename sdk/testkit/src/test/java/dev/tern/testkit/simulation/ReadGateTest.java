@@ -127,7 +127,8 @@ final class ReadGateTest {
 
   @Test
   void theBeatIsHalvedWhileEvenChecksTakeMilliseconds() {
-    scenario.west.store().slowDown(8);
+    // Longer than the gap between two calls, or chance would decide whether they overlap.
+    scenario.west.store().slowDown(BEAT_MS / 10);
     commitsUnderLoad(200);
     checksInTurn(0);
     // After calls in turn, up to three commits do not wait for the beat.
