@@ -81,7 +81,7 @@ final class GuestStores implements GuestDesk, AutoCloseable {
       NodeConfig config, Transport transport, @Nullable StoreNode holder, GuestHosting hosting) {
     this.config = config;
     this.root = DataFolder.guestsIn(config.dataDir());
-    this.room = new GuestRoom(DataFolder.storeIn(config.dataDir()));
+    this.room = new GuestRoom(DataFolder.storeIn(config.dataDir()), root);
     this.transport = transport;
     this.holder = holder;
     this.hosting = hosting;
@@ -105,17 +105,19 @@ final class GuestStores implements GuestDesk, AutoCloseable {
   public void log(GuestId guest, int group, long id, byte[] entry, Answer answer) {
     String here = config.region();
     Answer renaming =
-        (reply, others) ->
+        (reply, others, ofGroup) ->
             answer.give(
                 reply,
-                others.stream().map(it -> new Address(here, it.host(), it.port(), 0)).toList());
+                others.stream().map(it -> new Address(here, it.host(), it.port(), 0)).toList(),
+                ofGroup.orLess(room.level()));
     if (!(guests.get(guest) instanceof GuestNode node
         && node.store() instanceof StoreNode store
         && store.logShipped(group, id, entry, renaming))) {
       answer.give(
           ReplicaReply.refusal(
               id, ReplicaReply.Verdict.ELSEWHERE, "it does not run that guest store"),
-          holder == null ? config.store().nodes() : List.of());
+          holder == null ? config.store().nodes() : List.of(),
+          room.level());
     }
   }
 

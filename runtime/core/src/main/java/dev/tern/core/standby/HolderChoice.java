@@ -3,6 +3,7 @@ package dev.tern.core.standby;
 import dev.tern.core.cluster.MembershipStatus;
 import dev.tern.core.directory.Standby;
 import dev.tern.core.directory.Topology;
+import dev.tern.core.store.DiskRoom;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -14,13 +15,15 @@ import java.util.function.IntToLongFunction;
  * that it holds, so that standbys spread over the regions that are near.
  *
  * @param own the region that chooses
+ * @param standbyRoom unless it is ample, fewer copies count for more than any distance
  */
 record HolderChoice(
     Topology topology,
     int own,
     Standby plan,
     List<MembershipStatus.Link> links,
-    Map<Integer, Long> roundTripMs) {
+    Map<Integer, Long> roundTripMs,
+    DiskRoom standbyRoom) {
   /** A standby that is replaced must be filled anew, so a short cut should not cost that. */
   private static final long KEPT_THROUGH_MS = 10_000;
 
@@ -32,6 +35,8 @@ record HolderChoice(
    * would make its tasks abroad late; see journal/standby-shipping.md.
    */
   private static final long SHARING_MS = 40;
+
+  private static final long CROWDING_MS = 10_000;
 
   /** No healthy link is silent for so long. */
   private static final long SUSPECT_MS = 800;
@@ -89,13 +94,29 @@ record HolderChoice(
             < presentMs + sharingMs(plan.region());
   }
 
+  /** Whether the standby's disks are filling, and another region holds fewer copies. */
+  boolean anotherIsRoomier() {
+    int other = bestBut(plan.region());
+    return standbyRoom != DiskRoom.AMPLE
+        && other != 0
+        && otherCopiesAt(other) < otherCopiesAt(plan.region());
+  }
+
+  /** Unlike one that is away, such a standby is not likely to go on by itself. */
+  boolean standbyIsFull() {
+    return standbyRoom == DiskRoom.SHORT && !heardWithin(plan.region(), KEPT_THROUGH_MS);
+  }
+
   private long sharingMs(int holder) {
-    return SHARING_MS
-        * topology.regions().stream()
-            .filter(it -> it.id() != own && !it.standing().gone())
-            .map(Topology.Region::standby)
-            .filter(it -> it.site() == holder || comingStandby(it) == holder)
-            .count();
+    return (standbyRoom == DiskRoom.AMPLE ? SHARING_MS : CROWDING_MS) * otherCopiesAt(holder);
+  }
+
+  private long otherCopiesAt(int holder) {
+    return topology.regions().stream()
+        .filter(it -> it.id() != own && !it.standing().gone())
+        .map(Topology.Region::standby)
+        .filter(it -> it.site() == holder || comingStandby(it) == holder)
+        .count();
   }
 
   private static int comingStandby(Standby of) {

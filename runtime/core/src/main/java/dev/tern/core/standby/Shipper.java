@@ -4,6 +4,7 @@ import dev.tern.core.directory.Standby;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Result;
 import dev.tern.core.standby.StandbyHeader.Role;
+import dev.tern.core.store.DiskRoom;
 import dev.tern.core.store.LogVector;
 import dev.tern.core.store.ShippingProgress;
 import dev.tern.core.store.ShippingProgress.State;
@@ -11,7 +12,10 @@ import dev.tern.core.store.ShippingProgress.Successor;
 import dev.tern.core.store.StoredNotice;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -146,7 +150,7 @@ public final class Shipper {
   public ShippingProgress progress() {
     if (plan.region() == 0) {
       return new ShippingProgress(
-          State.OFF, stored, 0, 0, plan.revision(), false, Successor.BEHIND);
+          State.OFF, stored, 0, 0, plan.revision(), false, Successor.BEHIND, Map.of());
     }
     // A group with no leader, which keeps the hold on, is no reason to give the holders up.
     long lagMs = hold.holds() ? 0 : lag.read(log.end(), stored.position(group));
@@ -157,7 +161,16 @@ public final class Shipper {
         standby.lagMs(),
         plan.revision(),
         spare.known(),
-        succession == null ? Successor.BEHIND : succession.state());
+        succession == null ? Successor.BEHIND : succession.state(),
+        rooms());
+  }
+
+  private Map<Integer, DiskRoom> rooms() {
+    Map<Integer, DiskRoom> rooms = new TreeMap<>();
+    IntStream.of(plan.region(), plan.spare(), plan.successor())
+        .filter(it -> it != 0)
+        .forEach(it -> rooms.put(it, link.roomAt(it, group)));
+    return rooms;
   }
 
   /**
@@ -255,7 +268,9 @@ public final class Shipper {
       spareUntilMs = loop.millis() + SPARE_LINGERS_MS;
     }
     if (plan.spare() != 0) {
-      if (plan.hasSpare() && loop.millis() < spareUntilMs) {
+      if (plan.hasSpare()
+          && loop.millis() < spareUntilMs
+          && link.roomAt(plan.spare(), group) != DiskRoom.SHORT) {
         spare.feed(log.windowBytes() / (spareHoldsMore() ? 1 : TRAILING_SPARE_PARTS));
       }
       spare.beat(BEAT_MS);

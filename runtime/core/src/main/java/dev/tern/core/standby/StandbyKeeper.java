@@ -8,6 +8,7 @@ import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Result;
 import dev.tern.core.store.Commit;
+import dev.tern.core.store.DiskRoom;
 import dev.tern.core.store.LogVector;
 import dev.tern.core.store.Shipping;
 import dev.tern.core.store.ShippingProgress;
@@ -85,6 +86,7 @@ public final class StandbyKeeper {
   /** By region. Load only ever adds to a round trip. */
   private final Map<Integer, Long> leastRoundTripMs = new HashMap<>();
 
+  private final HolderRooms rooms = new HolderRooms();
   private long newUntilMs = Long.MIN_VALUE;
   private long revision;
   private long holderHeardAtMs;
@@ -168,6 +170,7 @@ public final class StandbyKeeper {
     cluster.links().stream()
         .filter(it -> it.roundTripMs() >= 0)
         .forEach(it -> leastRoundTripMs.merge(it.region(), it.roundTripMs(), Math::min));
+    rooms.note(heard.values(), all(_ -> true), loop.millis());
     probeDirectory();
     if (any(it -> it.state() == State.FORKED)) {
       forkedSinceMs = Math.min(forkedSinceMs, loop.millis());
@@ -215,7 +218,15 @@ public final class StandbyKeeper {
   private void decide(Shipping shipping, Standby plan) {
     HolderChoice choice =
         new HolderChoice(
-            cluster.topology(), cluster.region(), plan, cluster.links(), leastRoundTripMs);
+            cluster.topology(),
+            cluster.region(),
+            plan,
+            rooms.silencing(cluster.links(), loop.millis()),
+            leastRoundTripMs,
+            rooms.of(plan.region()));
+    if (choice.standbyRoom() != DiskRoom.AMPLE) {
+      newUntilMs = Long.MIN_VALUE; // Or it would come back to this standby, for being nearer.
+    }
     if (plan.region() == 0 && !choice.allAnswer() && loop.millis() - startedAtMs < CHOOSE_BY_MS) {
       return;
     }
@@ -328,7 +339,8 @@ public final class StandbyKeeper {
           ? plan.region()
           : choice.third();
     }
-    if ((stranded || any(StandbyKeeper::isOverdue)) && choice.third() != 0) {
+    if ((stranded || choice.standbyIsFull() || any(StandbyKeeper::isOverdue))
+        && choice.third() != 0) {
       return choice.third();
     }
     // A promotion needs the spare too.
@@ -405,7 +417,7 @@ public final class StandbyKeeper {
 
   /** Other regions may join or choose later, and one that starts measures long round trips. */
   private boolean isOutdone(HolderChoice choice) {
-    return loop.millis() < newUntilMs && choice.anotherIsBetter();
+    return (loop.millis() < newUntilMs && choice.anotherIsBetter()) || choice.anotherIsRoomier();
   }
 
   private boolean broken() {

@@ -1,6 +1,7 @@
 package dev.tern.core.standby;
 
 import dev.tern.core.port.Result;
+import dev.tern.core.store.DiskRoom;
 import dev.tern.core.store.StoredNotice;
 import java.util.List;
 import java.util.function.Consumer;
@@ -14,6 +15,11 @@ public interface StandbyLink {
    * @param holder the id of the standby or the spare
    */
   void request(int holder, int group, StandbyRequest request, Consumer<Result<StandbyReply>> done);
+
+  /** What the holder said of a group's disks with its last answer or refusal. */
+  default DiskRoom roomAt(int holder, int group) {
+    return DiskRoom.AMPLE;
+  }
 
   /**
    * Has the holder log a request after those made before, and then {@linkplain StoredNotices#give

@@ -42,6 +42,15 @@ public sealed interface StandbyRequest {
    */
   record TakeOver(LogVector ends) implements StandbyRequest {}
 
+  /**
+   * Whether a holder refuses it while a disk is short of room. A standby refuses even an empty
+   * span, or its region would send a whole window again and again. A spare takes that, since it
+   * frees what the standby has caught up with.
+   */
+  default boolean canWaitForRoom() {
+    return this instanceof Ship || (this instanceof Keep it && !it.span().entries().isEmpty());
+  }
+
   static StandbyRequest read(Input in) {
     return switch (in.readByte()) {
       case 0 -> new Ask();

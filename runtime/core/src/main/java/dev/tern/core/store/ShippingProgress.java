@@ -2,6 +2,8 @@ package dev.tern.core.store;
 
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * How far a group's leader has shipped its log.
@@ -11,6 +13,7 @@ import dev.tern.api.spi.Output;
  * @param lagMs how long an entry waits at present until either of them holds it
  * @param standbyLagMs the same of the standby alone, or how long that has been silent
  * @param revision that of the plan by which it ships
+ * @param rooms what each holder last said of its disks, by its region
  */
 public record ShippingProgress(
     State state,
@@ -19,7 +22,8 @@ public record ShippingProgress(
     long standbyLagMs,
     long revision,
     boolean spareAnswers,
-    Successor successor) {
+    Successor successor,
+    Map<Integer, DiskRoom> rooms) {
   /** Ordinals are on the wire. */
   public enum State {
     /** The topology names no standby. */
@@ -57,11 +61,22 @@ public record ShippingProgress(
         in.readVarLong(),
         in.readVarLong(),
         in.readBoolean(),
-        in.readEnum(Successor.values()));
+        in.readEnum(Successor.values()),
+        readRooms(in));
+  }
+
+  private static Map<Integer, DiskRoom> readRooms(Input in) {
+    Map<Integer, DiskRoom> rooms = new TreeMap<>();
+    for (int left = in.readCount(); left > 0; left--) {
+      rooms.put(in.readVarInt(), in.readEnum(DiskRoom.values()));
+    }
+    return rooms;
   }
 
   public void write(Output out) {
     stored.write(out.writeByte(state.ordinal())).writeVarLong(lagMs).writeVarLong(standbyLagMs);
     out.writeVarLong(revision).writeBoolean(spareAnswers).writeByte(successor.ordinal());
+    out.writeVarLong(rooms.size());
+    rooms.forEach((holder, room) -> out.writeVarLong(holder).writeByte(room.ordinal()));
   }
 }

@@ -1,5 +1,6 @@
 package dev.tern.server.sight;
 
+import dev.tern.core.store.DiskRoom;
 import dev.tern.store.raft.group.log.DurableFolders;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -18,15 +19,24 @@ public final class GuestRoom {
   /** Guests go on once there is one part in this many more, so that they do not go by fits. */
   private static final int SLACK_PARTS = 4;
 
+  /** Guests that take no more still apply their logs, and merge. */
+  private static final int GUEST_PARTS = 16;
+
+  /** Two guests' longest logs. A disk is tight once it is a third full, or with this half full. */
+  private static final long LOGS_BYTES = 8L << 30;
+
   private static final long MEASURE_EVERY_NANOS = 1_000_000_000;
 
   private final Path store;
+  private final Path guests;
   private long measureAtNanos = System.nanoTime();
   private volatile long lackingBytes;
+  private volatile boolean tight;
 
   /** {@code store} is the folder of the node's own. */
-  public GuestRoom(Path store) {
+  public GuestRoom(Path store, Path guests) {
     this.store = store;
+    this.guests = guests;
   }
 
   /** {@code storedBytes} counts a file again for each link to it. */
@@ -38,13 +48,28 @@ public final class GuestRoom {
   public boolean isShort() {
     if (System.nanoTime() - measureAtNanos >= 0) {
       measureAtNanos = System.nanoTime() + MEASURE_EVERY_NANOS;
-      note(NodeRoom.bytesIn(store.toFile()), DurableFolders.usableBytes(store));
+      note(
+          NodeRoom.bytesIn(store.toFile()),
+          NodeRoom.bytesIn(guests.toFile()),
+          DurableFolders.usableBytes(store));
     }
     return lackingBytes > 0;
   }
 
-  void note(long storedBytes, long freeBytes) {
-    long reserveBytes = reserveBytes(storedBytes);
+  /** As of the last {@link #isShort}. Any thread may ask. */
+  public DiskRoom level() {
+    if (lackingBytes > 0) {
+      return DiskRoom.SHORT;
+    }
+    return tight ? DiskRoom.TIGHT : DiskRoom.AMPLE;
+  }
+
+  void note(long storedBytes, long guestBytes, long freeBytes) {
+    // A snapshot's links count the tables twice.
+    long usedBytes = (storedBytes + guestBytes) * 2 / 3;
+    long ampleBytes = usedBytes + Math.min(usedBytes, LOGS_BYTES);
+    tight = freeBytes < ampleBytes + (tight ? ampleBytes / SLACK_PARTS : 0);
+    long reserveBytes = reserveBytes(storedBytes) + guestBytes / GUEST_PARTS;
     lackingBytes =
         lackingBytes > 0 || freeBytes < reserveBytes
             ? Math.max(0, reserveBytes + reserveBytes / SLACK_PARTS - freeBytes)

@@ -11,6 +11,7 @@ import dev.tern.core.standby.Shipper;
 import dev.tern.core.standby.StandbyLink;
 import dev.tern.core.standby.StandbyReply;
 import dev.tern.core.standby.StandbyRequest;
+import dev.tern.core.store.DiskRoom;
 import dev.tern.core.store.LogLineage;
 import dev.tern.core.store.LogVector;
 import dev.tern.core.store.StoredNotice;
@@ -142,6 +143,11 @@ public final class SimGroupLog {
           }
 
           @Override
+          public DiskRoom roomAt(int holder, int number) {
+            return link.roomAt(holder, number);
+          }
+
+          @Override
           public void passOn(int holder, int number, List<StoredNotice> notices) {
             delay(() -> link.passOn(holder, number, notices));
           }
@@ -208,6 +214,7 @@ public final class SimGroupLog {
           () ->
               link.run(
                   holder,
+                  true,
                   () -> "end the fill of group " + group + " at " + point,
                   guest -> {
                     guest.endFill(group, term, snapshot, point);
@@ -216,6 +223,7 @@ public final class SimGroupLog {
                   _ -> ended.run());
       link.run(
           holder,
+          true,
           () -> "begin to fill group " + group,
           guest -> guest.group(group).beginFill(term),
           begun ->

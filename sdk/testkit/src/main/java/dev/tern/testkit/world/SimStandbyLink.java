@@ -11,6 +11,7 @@ import dev.tern.core.standby.StandbyReply;
 import dev.tern.core.standby.StandbyRequest;
 import dev.tern.core.standby.StoredNotices;
 import dev.tern.core.standby.WayToHolder;
+import dev.tern.core.store.DiskRoom;
 import dev.tern.core.store.StoredNotice;
 import java.util.HashMap;
 import java.util.List;
@@ -31,6 +32,7 @@ public final class SimStandbyLink implements StandbyLink {
   private final Supplier<Topology> topology;
   private final Map<Integer, WayToHolder> ways;
   private final Map<List<Integer>, SimStoreRequests> requests = new HashMap<>();
+  private final Map<Integer, DiskRoom> rooms = new HashMap<>();
 
   /**
    * {@code guests} gives the guest store that a holder keeps, if it keeps one. The {@code ways} are
@@ -59,6 +61,7 @@ public final class SimStandbyLink implements StandbyLink {
     byte[] sent = request.write(new Output()).toBytes();
     run(
         holder,
+        request.canWaitForRoom(),
         () -> "to group " + group + " at " + holder + ": " + request,
         guest -> {
           StandbyReply reply = guest.group(group).apply(StandbyRequest.read(new Input(sent)));
@@ -72,6 +75,7 @@ public final class SimStandbyLink implements StandbyLink {
   public void passOn(int holder, int group, List<StoredNotice> notices) {
     run(
         holder,
+        false,
         () -> "to group " + group + " at " + holder + ": " + notices,
         guest -> {
           StandbyHeader header = guest.group(group).apply(new StandbyRequest.Ask()).header();
@@ -87,8 +91,14 @@ public final class SimStandbyLink implements StandbyLink {
         _ -> {});
   }
 
+  @Override
+  public DiskRoom roomAt(int holder, int group) {
+    return rooms.getOrDefault(holder, DiskRoom.AMPLE);
+  }
+
   <T> void run(
       int holder,
+      boolean canWaitForRoom,
       Supplier<String> what,
       Function<SimGuestStore, T> effect,
       Consumer<Result<T>> done) {
@@ -106,7 +116,12 @@ public final class SimStandbyLink implements StandbyLink {
         .run(
             what,
             guest.host.writeNanos(),
-            () -> new Result.Ok<>(effect.apply(guest)),
+            () -> {
+              rooms.put(holder, guest.host.room());
+              return canWaitForRoom && guest.host.room() == DiskRoom.SHORT
+                  ? new Result.Failed<T>("it has no room on its disk for a guest")
+                  : new Result.Ok<>(effect.apply(guest));
+            },
             way.noting(done));
   }
 

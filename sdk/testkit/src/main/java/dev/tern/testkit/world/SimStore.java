@@ -7,6 +7,7 @@ import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.standby.Shipper;
 import dev.tern.core.store.Commit;
 import dev.tern.core.store.Cuts;
+import dev.tern.core.store.DiskRoom;
 import dev.tern.core.store.LogVector;
 import dev.tern.core.store.Shipping;
 import dev.tern.core.store.ShippingProgress;
@@ -58,6 +59,7 @@ public final class SimStore {
   private boolean database;
   private Predicate<String> isOnNode = _ -> false;
   private int scansToFail;
+  private DiskRoom room = DiskRoom.AMPLE;
 
   /** Each group's id is made of this. A count will do, since it does not go back with a copy. */
   private long coldStarts;
@@ -107,6 +109,15 @@ public final class SimStore {
   /** Adds to the time that a durable write takes. A negative amount takes it back. */
   public void slowDown(long ms) {
     slowNanos += ms * World.MS / 2;
+  }
+
+  /** Sets how much room its disks have for other regions' guests. */
+  public void leaveRoom(DiskRoom forGuests) {
+    room = forGuests;
+  }
+
+  DiskRoom room() {
+    return room;
   }
 
   /** Has it stand for a database, which lies apart from the nodes. Call it before they run. */

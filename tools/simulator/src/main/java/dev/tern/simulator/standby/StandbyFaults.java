@@ -1,13 +1,16 @@
 package dev.tern.simulator.standby;
 
 import dev.tern.core.directory.Standby;
+import dev.tern.core.store.DiskRoom;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.cluster.SimRegion;
 import dev.tern.testkit.world.FaultRates;
 import dev.tern.testkit.world.SimGroupLog;
 import dev.tern.testkit.world.SimLinks;
+import dev.tern.testkit.world.SimStore;
 import dev.tern.testkit.world.World;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Passing faults of a region and of those who stand by for it. None of them loses anything. */
 final class StandbyFaults {
@@ -22,7 +25,8 @@ final class StandbyFaults {
     NODE_CRASHES,
     NODE_PAUSES,
     POWER_IS_CUT,
-    MISHAPS
+    MISHAPS,
+    HOLDERS_LACK_ROOM
   }
 
   /** For requests that land late, and for the holders to catch up. */
@@ -99,6 +103,15 @@ final class StandbyFaults {
           log.truncate();
           heal.run();
         };
+      }
+      case HOLDERS_LACK_ROOM -> {
+        List<SimStore> holders =
+            Stream.of(plan.region(), plan.spare())
+                .filter(it -> it != 0 && world.chance(0.7))
+                .map(it -> sites.machinesOf(it).store())
+                .toList();
+        holders.forEach(it -> it.leaveRoom(world.chance(0.7) ? DiskRoom.SHORT : DiskRoom.TIGHT));
+        yield () -> holders.forEach(it -> it.leaveRoom(DiskRoom.AMPLE));
       }
       case NODE_CRASHES -> {
         node.crash();

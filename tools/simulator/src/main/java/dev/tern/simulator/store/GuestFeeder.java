@@ -205,7 +205,7 @@ final class GuestFeeder {
                   0,
                   1,
                   bytes,
-                  (reply, _) -> {
+                  (reply, _, _) -> {
                     if (reply.verdict() == ReplicaReply.Verdict.DONE) {
                       world.after(0, () -> then.accept(new Input(reply.body())));
                     }

@@ -11,6 +11,7 @@ import dev.tern.core.caller.CallerSettings;
 import dev.tern.core.directory.Standby;
 import dev.tern.core.directory.Standby.Phase;
 import dev.tern.core.port.Address;
+import dev.tern.core.store.DiskRoom;
 import dev.tern.core.store.Store;
 import dev.tern.recovery.RegionFence;
 import dev.tern.recovery.Standbys;
@@ -46,7 +47,7 @@ class StandbyTest {
   private int lastTag;
 
   @ParameterizedTest
-  @ValueSource(strings = {"lost", "cut off", "slow"})
+  @ValueSource(strings = {"lost", "cut off", "slow", "full"})
   void aStandbyThatIsAwayStopsNoCallAndSoonNoLetter(String fault) {
     found(3);
     world.runForMs(6000); // Until then it may still be feeding its spare, and need not turn to it.
@@ -65,6 +66,7 @@ class StandbyTest {
     switch (fault) {
       case "lost" -> standby.destroy();
       case "cut off" -> links.add(StandbyCluster.cutOff(standby.name()));
+      case "full" -> standby.store().leaveRoom(DiskRoom.SHORT);
       default -> standby.store().slowDown(1200);
     }
 

@@ -68,14 +68,16 @@ final class BacklogSchedule {
     if (weightBytes >= batchBytes) {
       backlog.limit(2 * windowBytes);
     }
-    boolean overdue = weightBytes - windowBytes >= windowBytes / 2;
+    // A copy may take as much again as the data, and must leave room for the disk's other users.
+    boolean cannotCopy = weightBytes >= windowBytes && usableBytes.getAsLong() < dataBytes();
+    boolean overdue = cannotCopy || weightBytes - windowBytes >= windowBytes / 2;
     if (applying.isDone()) {
       if (overdue || (leads && weightBytes >= batchBytes) || (wanted && weightBytes > 0)) {
         apply(!leads && weightBytes >= windowBytes);
       }
       wanted = false;
     }
-    if (leads || weightBytes == 0) {
+    if (leads || weightBytes == 0 || cannotCopy) {
       copier.discard();
     }
     disk.log.prepareSegments(leads || weightBytes < batchBytes);
@@ -96,11 +98,14 @@ final class BacklogSchedule {
 
   private long windowBytes(long leastBytes) {
     long intervalBytes = context.settings().snapshotLogBytes();
-    long dataBytes = disk.snapshot() instanceof SnapshotManifest last ? last.bytes() : 0;
     long worthBytes =
-        Math.clamp(WINDOW_OVER_DATA * dataBytes, intervalBytes, MOST_INTERVALS * intervalBytes);
+        Math.clamp(WINDOW_OVER_DATA * dataBytes(), intervalBytes, MOST_INTERVALS * intervalBytes);
     long roomBytes = Math.min(MOST_WINDOW_BYTES, usableBytes.getAsLong() / FREE_DISK_PARTS);
     return Math.max(leastBytes, Math.min(worthBytes, roomBytes));
+  }
+
+  private long dataBytes() {
+    return disk.snapshot() instanceof SnapshotManifest last ? last.bytes() : 0;
   }
 
   private void apply(boolean wholeWindow) {

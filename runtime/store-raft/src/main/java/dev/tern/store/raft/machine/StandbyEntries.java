@@ -47,20 +47,10 @@ public final class StandbyEntries {
     return new ShippedEntry(index, needs(kind, entry), bytes.array());
   }
 
-  /**
-   * Whether a valid entry is one that a guest refuses while a disk is short of room. A standby
-   * refuses even an empty span, or its region would send a whole window again and again. A spare
-   * takes that, since it frees what the standby has caught up with.
-   */
+  /** Whether a valid entry is one that a guest refuses while a disk is short of room. */
   public static boolean canWaitForRoom(Input entry) {
-    if (entry.readEnum(RegionRules.KINDS) == Kind.FILL) {
-      return true;
-    }
-    return switch (StandbyRequest.readWithoutEntries(entry)) {
-      case StandbyRequest.Ship _ -> true;
-      case StandbyRequest.Keep it -> !it.span().entries().isEmpty();
-      default -> false;
-    };
+    return entry.readEnum(RegionRules.KINDS) == Kind.FILL
+        || StandbyRequest.readWithoutEntries(entry).canWaitForRoom();
   }
 
   /** Throws {@link Malformed} unless a guest store's group can apply the entry. */

@@ -6,6 +6,7 @@ import dev.tern.api.spi.Output;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Peer;
+import dev.tern.core.store.DiskRoom;
 import dev.tern.core.store.LogVector;
 import dev.tern.core.store.StoredNotice;
 import dev.tern.store.raft.group.ReplicaResult;
@@ -143,21 +144,23 @@ public final class ReplicaService {
               answer.give(
                   ReplicaReply.refusal(
                       id, Verdict.ELSEWHERE, "its guest store's replica does not lead"),
-                  whomToAsk(number, group)));
+                  whomToAsk(number, group),
+                  DiskRoom.AMPLE));
       return;
     }
     try {
       StandbyEntries.validate(new Input(entry), rules);
     } catch (Malformed e) {
-      answer.give(invalid(id, e), List.of());
+      answer.give(invalid(id, e), List.of(), DiskRoom.AMPLE);
       return;
     }
     Function<byte[], ReplicaReply> done = result -> new ReplicaReply(id, Verdict.DONE, result);
-    Consumer<ReplicaReply> respond = it -> answer.give(it, List.of());
     loop.execute(
         () -> {
-          if (group.replica().shortOfRoom() instanceof Address member
-              && StandbyEntries.canWaitForRoom(new Input(entry))) {
+          Address member = group.replica().shortOfRoom();
+          DiskRoom room = member == null ? DiskRoom.AMPLE : DiskRoom.SHORT;
+          Consumer<ReplicaReply> respond = it -> answer.give(it, List.of(), room);
+          if (member != null && StandbyEntries.canWaitForRoom(new Input(entry))) {
             respond.accept(
                 ReplicaReply.refusal(
                     id, Verdict.LATER, member.node() + " has no room on its disk for a guest"));

@@ -1,6 +1,7 @@
 package dev.tern.store.raft.standby;
 
 import dev.tern.core.port.Address;
+import dev.tern.core.store.DiskRoom;
 import dev.tern.store.raft.wire.GuestId;
 import dev.tern.store.raft.wire.ReplicaReply;
 import java.util.List;
@@ -10,7 +11,7 @@ public interface GuestDesk {
   /** Takes an answer, on any thread. */
   interface Answer {
     /** With {@code ELSEWHERE}, the others are the group's leader, or else the nodes to ask. */
-    void give(ReplicaReply reply, List<Address> others);
+    void give(ReplicaReply reply, List<Address> others, DiskRoom room);
   }
 
   /** Has a group of a guest store log an entry, if this node leads it. */

@@ -9,6 +9,7 @@ import dev.tern.core.port.Network;
 import dev.tern.core.port.Protocol;
 import dev.tern.core.port.Result;
 import dev.tern.core.standby.WayToHolder;
+import dev.tern.core.store.DiskRoom;
 import dev.tern.store.raft.wire.GuestId;
 import dev.tern.store.raft.wire.ReplicaReply;
 import dev.tern.store.raft.wire.ReplicaReply.Verdict;
@@ -39,6 +40,7 @@ public final class HolderClient {
     /** The first is being tried. */
     final SequencedSet<Address> nodes = new LinkedHashSet<>();
 
+    DiskRoom room = DiskRoom.AMPLE;
     int owed;
     long heardAtMs;
     long unansweredBytes;
@@ -101,6 +103,12 @@ public final class HolderClient {
           route.unansweredBytes = Math.max(route.unansweredBytes, out.size() - before);
         };
     send(route, id -> new HolderMessage.ToLog(id, guest, group, counted), done);
+  }
+
+  DiskRoom roomAt(GuestId guest, int holder, int group) {
+    return routes.get(new Target(guest, holder, group)) instanceof Route it
+        ? it.room
+        : DiskRoom.AMPLE;
   }
 
   WayToHolder wayTo(int holder) {
@@ -198,6 +206,7 @@ public final class HolderClient {
       return;
     }
     sent.remove(reply.id());
+    route.room = answer.room();
     route.heardAtMs = loop.millis();
     if (--route.owed == 0) {
       route.unansweredBytes = 0;

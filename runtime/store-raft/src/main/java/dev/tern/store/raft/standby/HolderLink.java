@@ -9,6 +9,7 @@ import dev.tern.core.standby.StandbyLink;
 import dev.tern.core.standby.StandbyReply;
 import dev.tern.core.standby.StandbyRequest;
 import dev.tern.core.standby.WayToHolder;
+import dev.tern.core.store.DiskRoom;
 import dev.tern.core.store.StoredNotice;
 import dev.tern.store.raft.adapter.GroupClient;
 import dev.tern.store.raft.machine.FillState;
@@ -32,6 +33,11 @@ public record HolderLink(HolderClient client, Supplier<Topology> topology, int r
   public void request(
       int holder, int group, StandbyRequest request, Consumer<Result<StandbyReply>> done) {
     send(holder, group, out -> StandbyEntries.write(request, out), StandbyReply::read, done);
+  }
+
+  @Override
+  public DiskRoom roomAt(int holder, int group) {
+    return client.roomAt(GuestId.at(holder, region, plan), holder, group);
   }
 
   @Override

@@ -6,6 +6,7 @@ import dev.tern.api.spi.Output;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Message;
 import dev.tern.core.port.Protocol;
+import dev.tern.core.store.DiskRoom;
 import dev.tern.core.store.StoredNotice;
 import dev.tern.store.raft.wire.GuestId;
 import dev.tern.store.raft.wire.ReplicaReply;
@@ -23,7 +24,9 @@ sealed interface HolderMessage extends Message {
     int tag = in.readByte();
     return switch (tag) {
       case ToLog.TAG -> Arrived.read(in);
-      case Logged.TAG -> new Logged(ReplicaReply.read(in), in.readList(Address::read));
+      case Logged.TAG ->
+          new Logged(
+              ReplicaReply.read(in), in.readList(Address::read), in.readEnum(DiskRoom.values()));
       case KeepLog.TAG -> new KeepLog(in.readVarInt(), in.readVarLong());
       case AskObjection.TAG -> new AskObjection(in.readVarLong());
       case PassOn.TAG -> new PassOn(in.readVarInt(), Arrived.read(in));
@@ -95,13 +98,18 @@ sealed interface HolderMessage extends Message {
   }
 
   /** The answer, and if this is not the node to ask, some that may be. */
-  record Logged(ReplicaReply reply, List<Address> others) implements HolderMessage {
+  record Logged(ReplicaReply reply, List<Address> others, DiskRoom room) implements HolderMessage {
     static final int TAG = 1;
+
+    /** Of an answer that says nothing of a guest's disks. */
+    Logged(ReplicaReply reply) {
+      this(reply, List.of(), DiskRoom.AMPLE);
+    }
 
     @Override
     public void write(Output out) {
       reply.write(out.writeByte(TAG));
-      out.writeList(others, Address::write);
+      out.writeList(others, Address::write).writeByte(room.ordinal());
     }
   }
 

@@ -214,7 +214,7 @@ public final class StandbyAgent implements AutoCloseable {
         asked.group(),
         0,
         entry.toBytes(),
-        (reply, _) -> {
+        (reply, _, _) -> {
           if (reply.verdict() == ReplicaReply.Verdict.DONE) {
             StandbyHeader header = StandbyReply.read(new Input(reply.body())).header();
             loop.execute(() -> StoredNotices.give(asked.notices(), asked.group(), header, network));
@@ -230,19 +230,17 @@ public final class StandbyAgent implements AutoCloseable {
               it.group(),
               it.id(),
               it.entry(),
-              (reply, others) ->
-                  loop.execute(() -> from.send(new HolderMessage.Logged(reply, others))));
+              (reply, others, room) ->
+                  loop.execute(() -> from.send(new HolderMessage.Logged(reply, others, room))));
       case HolderMessage.AskObjection it -> {
         byte[] objection = new Output().writeString(desk.objectionToHosting()).toBytes();
         ReplicaReply reply = new ReplicaReply(it.id(), ReplicaReply.Verdict.DONE, objection);
-        from.send(new HolderMessage.Logged(reply, List.of()));
+        from.send(new HolderMessage.Logged(reply));
       }
       case HolderMessage.PassOn it -> {
         if (topology.region(it.holder()) instanceof Topology.Region holder) {
           holders.passOn(
-              holder,
-              it.request().asSent(),
-              reply -> from.send(new HolderMessage.Logged(reply, List.of())));
+              holder, it.request().asSent(), reply -> from.send(new HolderMessage.Logged(reply)));
         }
       }
       case HolderMessage.Notices it -> give(it);

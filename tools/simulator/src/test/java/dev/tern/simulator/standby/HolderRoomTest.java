@@ -1,0 +1,106 @@
+package dev.tern.simulator.standby;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.core.directory.Standby;
+import dev.tern.core.store.DiskRoom;
+import dev.tern.testkit.cluster.RegionShape;
+import dev.tern.testkit.cluster.SimRegion;
+import dev.tern.testkit.economy.CoinJarRef;
+import dev.tern.testkit.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Holders whose disks fill, in a cluster of five regions. */
+class HolderRoomTest {
+  private final World world = new World(1);
+  private final StandbyCluster sites = new StandbyCluster(world, true);
+  private SimRegion home;
+
+  @BeforeEach
+  void found() {
+    for (int i = 0; i < 5; i++) {
+      sites.cluster.start(new RegionShape("region" + i, 1, 1, 2, 1 << 20));
+    }
+    sites.awaitServing();
+    world.runForMs(20_000);
+    sites.awaitProtected();
+    home = sites.sites().getFirst();
+  }
+
+  @Test
+  void aFullStandbyIsSucceededLongBeforeItsSpareCouldFill() {
+    int full = fill(sites.planOf(home).region());
+
+    world.runForMs(20_000);
+
+    assertThat(sites.planOf(home).region()).isNotEqualTo(full);
+    assertThat(sites.planOf(home).phase()).isEqualTo(Standby.Phase.READY);
+  }
+
+  @Test
+  void aFullSpareIsReplaced() {
+    int full = fill(sites.planOf(home).spare());
+
+    world.runForMs(20_000);
+
+    assertThat(sites.planOf(home).spare()).isNotIn(0, full);
+  }
+
+  @Test
+  void twoFullHoldersStopTheRegionNoLongerThanTwoThatAreAway() {
+    fill(sites.planOf(home).region());
+    fill(sites.planOf(home).spare());
+
+    assertThat(msUntilAPurchaseIsConfirmed()).isLessThan(5000);
+  }
+
+  @Test
+  void aSuccessorThatIsFullTooIsPassedOver() {
+    fill(sites.planOf(home).region());
+    fill(sites.planOf(home).spare());
+    sites.await(() -> sites.planOf(home).successor() != 0, "a successor");
+    fill(sites.planOf(home).successor());
+
+    assertThat(msUntilAPurchaseIsConfirmed()).isLessThan(20_000);
+  }
+
+  @Test
+  void tightDisksEndUpWithOneStandbyEachAndThenRest() {
+    assertThat(holders()).as("two regions share a holder").hasSizeLessThan(5);
+
+    sites.sites().forEach(it -> it.store().leaveRoom(DiskRoom.TIGHT));
+    world.runForMs(30_000);
+    long version = sites.topology().version();
+    world.runForMs(20_000);
+
+    assertThat(holders()).hasSize(5);
+    assertThat(sites.topology().version()).isEqualTo(version);
+  }
+
+  private List<Integer> holders() {
+    return sites.sites().stream().map(it -> sites.planOf(it).region()).distinct().toList();
+  }
+
+  private int fill(int holder) {
+    sites.machinesOf(holder).store().leaveRoom(DiskRoom.SHORT);
+    return holder;
+  }
+
+  private long msUntilAPurchaseIsConfirmed() {
+    long startMs = world.millis();
+    List<Answer> answers = new ArrayList<>();
+    sites.await(
+        () -> {
+          StandbyCluster.clientOf(home)
+              .caller()
+              .call(CoinJarRef.Requests.buy(home.mintedKey("purse"), 1), answers::add);
+          return answers.stream().anyMatch(Answer.Confirmed.class::isInstance);
+        },
+        "a purchase");
+    return world.millis() - startMs;
+  }
+}
