@@ -60,7 +60,15 @@ Even with [early messages](early-messages.md), a payout between Oregon and Sydne
 | A reserve that is a share of the disk | A laptop with a tenth of its disk free would have no standbys. |
 | Give up the standby, and delete it | It may be the last copy. |
 
-**Left.** One node that is short stops its groups, though another node may have room: placement does not know of it. A spare that is short is sent the same window again and again.
+**A holder says how much room it has,** with each answer ([T9001](bugs/T9001-verdicts-stop-while-standby-and-spare-lack-disk.md)).
+
+| its disks are | when | the region |
+| --- | --- | --- |
+| short | it gives way | counts it as silent, so every rule for a holder that is away applies. A standby is succeeded after 10 s, and not ten minutes. |
+| tight | a third full, or with large disks half | moves its standby to a region that holds fewer copies, at any distance. Each move evens the counts, so they come to rest. |
+
+A standby is chosen while all disks are empty, so room at that time says nothing. A rule by the rate of growth would move sooner, but logs swing by gigabytes. A fresh spare in place of a full one must be sent all that filled the first.
+A follower copies its leader's files only while the disk has room for all of its data again, and otherwise applies its own log.
 
 ## A cut by one number
 

@@ -97,7 +97,7 @@ record HolderChoice(
   /** Whether the standby's disks are filling, and another region holds fewer copies. */
   boolean anotherIsRoomier() {
     int other = bestBut(plan.region());
-    return standbyRoom != DiskRoom.AMPLE
+    return standbyRoom == DiskRoom.TIGHT
         && other != 0
         && otherCopiesAt(other) < otherCopiesAt(plan.region());
   }

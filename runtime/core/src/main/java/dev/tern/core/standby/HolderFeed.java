@@ -19,7 +19,7 @@ final class HolderFeed {
   private final BiConsumer<LogSpan, Consumer<Result<StandbyReply>>> sender;
   private final Predicate<StandbyHeader> counts;
   private final Runnable advanced;
-  private final LagGauge lag;
+  private LagGauge lag;
 
   /** What the holder has said that it holds, or null before it has. */
   private @Nullable LogPoint held;
@@ -161,6 +161,9 @@ final class HolderFeed {
     if (!(result instanceof Result.Ok<StandbyReply>(StandbyReply reply))
         || !counts.test(reply.header())) {
       return false;
+    }
+    if (held == null) {
+      lag = new LagGauge(loop); // The wait for a fill does not make it late.
     }
     LogPoint through = reply.header().through();
     if (through.position() >= held().position()) {

@@ -48,7 +48,8 @@ final class HolderRooms {
     if (!(holders.get(link.region()) instanceof Heard it) || it.room() != DiskRoom.SHORT) {
       return link;
     }
-    long silenceMs = Math.max(link.silenceMs(), nowMs - it.sinceMs());
+    // It may have been short for a beat before it was asked.
+    long silenceMs = Math.max(link.silenceMs(), nowMs - it.sinceMs() + Shipper.BEAT_MS);
     return new Link(link.region(), link.name(), link.roundTripMs(), silenceMs);
   }
 }

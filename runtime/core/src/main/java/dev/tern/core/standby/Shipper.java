@@ -258,7 +258,7 @@ public final class Shipper {
     // A snapshot shows entries whose needs may not be held, so it must precede the term's first.
     copy.pump(!gated());
     passOnNotices();
-    boolean late = standby.lagMs() > LATE_MS;
+    boolean late = standby.lagMs() > LATE_MS || link.roomAt(plan.region(), group) == DiskRoom.SHORT;
     long held = stored.position(group);
     caughtUp |=
         lag.read(log.end(), held) < StandbyFeed.CAUGHT_UP_MS

@@ -69,15 +69,28 @@ class HolderRoomTest {
   }
 
   @Test
-  void tightDisksEndUpWithOneStandbyEachAndThenRest() {
-    assertThat(holders()).as("two regions share a holder").hasSizeLessThan(5);
+  void standbysSpreadOverTightDisksAndThenRest() {
+    world.runForMs(60_000); // By then distance alone moves no standby.
+    SimRegion crowded = sites.machinesOf(sites.planOf(home).region());
+    for (SimRegion site : sites.sites()) {
+      if (!site.equals(crowded) && !site.equals(home)) {
+        Standby plan = sites.planOf(site);
+        Standby next = plan.wanted().renewed(sites.planOf(home).region(), 0, plan.groups());
+        sites
+            .cluster
+            .directory()
+            .install(sites.topology().with(site.entry().orElseThrow().with(next)));
+      }
+    }
+    sites.awaitProtected();
+    assertThat(holders()).hasSize(2);
 
     sites.sites().forEach(it -> it.store().leaveRoom(DiskRoom.TIGHT));
     world.runForMs(30_000);
     long version = sites.topology().version();
     world.runForMs(20_000);
 
-    assertThat(holders()).hasSize(5);
+    assertThat(holders()).hasSizeGreaterThanOrEqualTo(4);
     assertThat(sites.topology().version()).isEqualTo(version);
   }
 

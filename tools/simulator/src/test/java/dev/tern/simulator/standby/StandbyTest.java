@@ -36,7 +36,6 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a standby costs a region, and what becomes of it when either goes away. */
 class StandbyTest {
@@ -50,15 +49,15 @@ class StandbyTest {
   @ValueSource(strings = {"lost", "cut off", "slow", "full"})
   void aStandbyThatIsAwayStopsNoCallAndSoonNoLetter(String fault) {
     found(3);
-    world.runForMs(6000); // Until then it may still be feeding its spare, and need not turn to it.
+    world.runForMs(6000);
     assertServedWithStandby(fault);
   }
 
-  @Test
-  @ExpectedToFail("R9102")
-  void norDoesOneThatGoesJustAfterTheStart() {
+  @ParameterizedTest
+  @ValueSource(strings = {"lost", "cut off", "slow", "full"})
+  void norDoesOneThatGoesJustAfterTheStart(String fault) {
     found(3);
-    assertServedWithStandby("lost");
+    assertServedWithStandby(fault);
   }
 
   private void assertServedWithStandby(String fault) {
