@@ -81,7 +81,6 @@ A node of four cores begins at most a thousand handshakes a second, so 100,000 p
 
 - A watch of a named actor that does not exist yet asks the directory twice a second, as before. In a run where about one player in a hundred had no actor, quiet watches cost 4 µs a second on average.
 - A room that ticks still evaluates each player's query of presence at each tick.
-- A silent player leaves up to 8 s late if his gateway dies before it has said so: [C9001](bugs/C9001-a-silent-player-leaves-late-if-his-node-dies.md).
 - A gateway that starts a new lease asks for all its watches at that host in one turn.
 
 The last code passed 2,900 fresh seeds of rooms, 60 of standbys and 60 of calls. Of 100 seeds of recovery one failed, which had no guests, on a backup that a restore refused.

@@ -1,6 +1,6 @@
 # G161. A deposed leader's claims outlived a cold start, and a name got two owners
 
-**Partly fixed.**
+**Fixed.**
 
 **Showed** In directory seed 693 the leader was cut off, and logged claims that it never committed. Its successor granted a name. Every disk that held that grant was then lost,
 and the directory went on from the deposed leader's log. Another region was granted the same name. In `c06151e8` it takes an empty disk and an old one.
@@ -17,5 +17,8 @@ Our first try also leapt at the cold start's own entry. The round that it ended 
 
 **Cost** About four more bytes in each batch that creates an actor, and one more read for each entry of the directory.
 
-**Left** A region that has run [a second directory](G110-names-of-a-second-directory-were-granted-again.md) could so replace a true claim, if it answered a check before it stopped. That actor lives twice already.
+**A second fix** A region that had run [a second directory](G110-names-of-a-second-directory-were-granted-again.md) could so replace a true claim, if it answered a check before it stopped. A host now asks its node's store before each answer.
+`OldDirectoryTest#itStandsThroughAColdStartToo` fails without that, and `DirectoryCheckClient` again gives every name.
+
+**Limits** A host on another node of that region, or one that answers before any replica has noticed, cannot know. That takes a configuration that went back too, and the actor lives twice already.
 Positions that were stored under disk format 7 or less have no term. The cold start of the upgrade itself trusts them as before.

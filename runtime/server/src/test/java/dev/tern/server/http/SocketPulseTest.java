@@ -18,7 +18,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class SocketPulseTest {
   private final EmbeddedChannel channel = new EmbeddedChannel();
   private final OneTimerLoop loop = new OneTimerLoop();
-  private final SocketPulse pulse = new SocketPulse(channel, loop, () -> {});
+  private final BeatRounds rounds = new BeatRounds(loop);
+  private final SocketPulse pulse = new SocketPulse(channel, loop, rounds, () -> {});
   private final List<Long> signsMs = new ArrayList<>();
 
   SocketPulseTest() {
@@ -34,7 +35,7 @@ final class SocketPulseTest {
     read(2);
     assertThat(signsMs).as("after the pongs to earlier beats").containsExactly(0L);
     read(1);
-    assertThat(signsMs).containsExactly(0L, 12_000L);
+    assertThat(signsMs).containsExactly(0L, 10_500L);
     assertThat(channel.outboundMessages()).isEmpty();
   }
 
@@ -45,7 +46,7 @@ final class SocketPulseTest {
     pulse.heardFrame();
     loop.runTimer(2);
 
-    assertThat(signsMs).containsExactly(0L, 4000L);
+    assertThat(signsMs).containsExactly(0L, 3500L);
   }
 
   @Test
@@ -61,7 +62,7 @@ final class SocketPulseTest {
     assertThat(channel.outboundMessages()).isEmpty();
 
     loop.runTimer(1);
-    assertThat(loop.millis()).isEqualTo(29_000);
+    assertThat(loop.millis()).isEqualTo(28_500);
     assertThat(channel.outboundMessages()).hasSize(1);
   }
 
@@ -79,7 +80,7 @@ final class SocketPulseTest {
   @Test
   void aSocketIsClosedAfterAMinuteOfSilence() {
     watch();
-    loop.runTimer(15);
+    loop.runTimer(17);
     assertThat(channel.isOpen()).isTrue();
 
     loop.runTimer(2);
@@ -105,7 +106,7 @@ final class SocketPulseTest {
       read(1);
       assertThat(signsMs.getLast()).isEqualTo(loop.millis());
     }
-    assertThat(signsMs).contains(4000L);
+    assertThat(signsMs).contains(3500L);
     assertThat(channel.isOpen()).isTrue();
   }
 
@@ -120,7 +121,7 @@ final class SocketPulseTest {
       push(80, bytes);
       read(readsPerBeat);
       loop.runTimer(1);
-      assertThat(signsMs.getLast()).isEqualTo(loop.millis() - 4000);
+      assertThat(signsMs.getLast()).isEqualTo(loop.millis() - 3500);
     }
 
     signsMs.clear();
@@ -142,14 +143,49 @@ final class SocketPulseTest {
 
     read(1);
     loop.runTimer(1);
-    assertThat(signsMs).containsExactly(0L, 20_000L);
+    assertThat(signsMs).containsExactly(0L, 17_500L);
+  }
+
+  @Test
+  void aHeartbeatLeavesWithEachPingAndOnlyWhileSomethingIsOwed() {
+    boolean[] owes = {true};
+    pulse.breakSilences(3500, () -> owes[0], () -> channel.write("heartbeat"));
+    pulse.owe();
+    loop.runTimer(2);
+    assertThat(channel.outboundMessages()).containsExactly("heartbeat", "heartbeat");
+    assertThat(loop.millis()).isEqualTo(7000);
+
+    loop.nowNanos += 1_000_000_000L;
+    watch();
+    channel.outboundMessages().clear();
+    loop.runTimer(3);
+    assertThat(loop.millis()).isEqualTo(17_500);
+    assertThat(channel.outboundMessages()).hasSize(6);
+
+    pulse.remove(1);
+    owes[0] = false;
+    loop.runTimer(1);
+    assertThat(channel.outboundMessages()).hasSize(6);
+  }
+
+  @Test
+  void aCrowdsBeatsAreSpreadOverTheirRound() {
+    List<Long> timesMs = new ArrayList<>();
+    for (int i = 0; i < 3200; i++) {
+      rounds.at(1010, () -> timesMs.add(loop.millis()));
+    }
+
+    loop.runTimer(50);
+
+    assertThat(timesMs).hasSize(3200).allMatch(it -> it >= 1000 && it < 1125);
+    assertThat(timesMs.stream().distinct()).hasSize(50);
   }
 
   @Test
   void anApplicationWithoutPresenceSendsNoMarkers() {
     EmbeddedChannel unpinged = new EmbeddedChannel();
 
-    new SocketPulse(unpinged, loop, () -> {}).wroteMessage(1 << 20);
+    new SocketPulse(unpinged, loop, rounds, () -> {}).wroteMessage(1 << 20);
 
     assertThat(unpinged.flushOutbound().outboundMessages()).isEmpty();
   }
