@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param region the only one in which a multi-instance actor knows the number
  * @param floor every lower number of the stream has ended, at this actor
  */
-public record NumberedKey(int region, long stream, long number, long floor, Pooling.@Nullable Page page) {
+public record NumberedKey(
+    int region, long stream, long number, long floor, Pooling.@Nullable Page page) {
   private static final String PREFIX = "tern#";
   private static final int STREAM_DIGITS = 16;
   private static final long MOST_NUMBER = 1L << 53;
@@ -66,7 +67,9 @@ public record NumberedKey(int region, long stream, long number, long floor, Pool
   private static Pooling.Page parsePage(String key, int poolAt) {
     int secondAt = poolAt + STREAM_DIGITS + 1;
     long second =
-        key.indexOf('.', poolAt) + 1 == secondAt ? Long.parseLong(key, secondAt, key.length(), 10) : -1;
+        key.indexOf('.', poolAt) + 1 == secondAt
+            ? Long.parseLong(key, secondAt, key.length(), 10)
+            : -1;
     if (second < 0 || second >= Pooling.Page.MOST_SECONDS) {
       throw new IllegalArgumentException("no page");
     }

@@ -2,17 +2,15 @@ package dev.tern.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.tern.testkit.cluster.SimClient;
-import dev.tern.core.NumberedKey;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.CallId;
+import dev.tern.core.NumberedKey;
 import dev.tern.core.call.CallDates;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.directory.Topology.Standing;
 import dev.tern.core.shard.HostStats;
+import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.probe.MultiProbeRef;
 import dev.tern.testkit.probe.SingleProbeRef;
@@ -21,6 +19,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Regions that survive remember calls that a restore has undone. None may be confirmed on that. */
 final class RestoredOutcomesTest {
@@ -141,7 +141,8 @@ final class RestoredOutcomesTest {
     if (!pooled) {
       return request.withIdempotencyKey(new NumberedKey(key.region(), 7, number, 1).text());
     }
-    gateway.callFresh(request.withIdempotencyKey(key.text()), gateway.caller().newStream(), _ -> {});
+    gateway.callFresh(
+        request.withIdempotencyKey(key.text()), gateway.caller().newStream(), _ -> {});
     drill.world.runForMs(1000);
     return request.withIdempotencyKey(key.text());
   }

@@ -4,8 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import org.junit.jupiter.params.provider.EnumSource;
-import dev.tern.testkit.cluster.SimClient;
 import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
@@ -14,6 +12,7 @@ import dev.tern.core.NumberedKey;
 import dev.tern.core.shard.HostThresholds;
 import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.store.StoppedStore;
+import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.probe.MultiProbeRef;
 import dev.tern.testkit.probe.MultiProbeType;
@@ -29,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The only region has stopped while it used a shared actor, and its disks go to a new cluster. */
@@ -331,9 +331,7 @@ final class StoppedCopiesTest {
     for (int i = 0; i < updates.length; i++) {
       old.client("east")
           .caller()
-          .call(
-              keyed ? updates[i].withIdempotencyKey("key-" + i) : updates[i],
-              this::keepReceipt);
+          .call(keyed ? updates[i].withIdempotencyKey("key-" + i) : updates[i], this::keepReceipt);
     }
   }
 

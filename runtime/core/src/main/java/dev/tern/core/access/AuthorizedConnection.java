@@ -1,6 +1,5 @@
 package dev.tern.core.access;
 
-import dev.tern.core.Pooling;
 import dev.tern.api.Instances;
 import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.ActorType;
@@ -10,6 +9,7 @@ import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
+import dev.tern.core.Pooling;
 import dev.tern.core.call.Audience;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.call.CallMessage.Ask;

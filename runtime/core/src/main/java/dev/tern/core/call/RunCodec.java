@@ -1,12 +1,12 @@
 package dev.tern.core.call;
 
-import dev.tern.core.Pooling;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
 import dev.tern.core.CallId;
 import dev.tern.core.Limits;
+import dev.tern.core.Pooling;
 import dev.tern.core.call.CallMessage.Call;
 import dev.tern.core.call.CallMessage.Reply;
 import dev.tern.core.call.CallMessage.Run;

@@ -1,8 +1,5 @@
 package dev.tern.core.call;
 
-import dev.tern.core.NumberedKey;
-import org.jspecify.annotations.Nullable;
-import dev.tern.core.Pooling;
 import dev.tern.api.Receipt;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
@@ -10,8 +7,11 @@ import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
+import dev.tern.core.NumberedKey;
+import dev.tern.core.Pooling;
 import java.util.Base64;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A receipt: the id of a tentative update, and where and when a copy accepted it.
@@ -19,7 +19,8 @@ import java.util.zip.CRC32C;
  * @param issuedAtS on the shard's clock; tells an update that was lost from one long forgotten
  * @param page null unless the id is of a key that may have been pooled
  */
-public record UpdateReceipt(int region, ActorId actor, int method, CallId id, long issuedAtS, Pooling.@Nullable Page page)
+public record UpdateReceipt(
+    int region, ActorId actor, int method, CallId id, long issuedAtS, Pooling.@Nullable Page page)
     implements Receipt {
   /** What a host says of a receipt that it cannot decide. Applications are told it as a doubt. */
   public static final Answer.Invalid EXPIRED =
@@ -86,7 +87,8 @@ public record UpdateReceipt(int region, ActorId actor, int method, CallId id, lo
     CallId id = CallId.read(in);
     long issuedAtS = in.readVarLong();
     Pooling.Page page = issuedAtS == WITH_PAGE ? Pooling.Page.read(in) : null;
-    return new UpdateReceipt(region, actor, method, id, page == null ? issuedAtS : in.readVarLong(), page);
+    return new UpdateReceipt(
+        region, actor, method, id, page == null ? issuedAtS : in.readVarLong(), page);
   }
 
   public void write(Output out) {

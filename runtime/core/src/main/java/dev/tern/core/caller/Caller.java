@@ -1,6 +1,5 @@
 package dev.tern.core.caller;
 
-import dev.tern.core.Pooling;
 import dev.tern.api.Instances;
 import dev.tern.api.Tern;
 import dev.tern.api.spi.ActorMethod;
@@ -11,6 +10,7 @@ import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
 import dev.tern.core.Limits;
 import dev.tern.core.NumberedKey;
+import dev.tern.core.Pooling;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.call.StreamPosition;
 import dev.tern.core.call.UpdateReceipt;

@@ -5,7 +5,9 @@ import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
 import java.util.BitSet;
 
-/** Which multi-instance actors have lately been updated by many different players of one gateway. */
+/**
+ * Which multi-instance actors have lately been updated by many different players of one gateway.
+ */
 final class Crowds {
   /** Up to so many players, a copy's account of each is cheap, and knows more than a pool's. */
   static final int LEAST_PLAYERS = 200;

@@ -1,7 +1,5 @@
 package dev.tern.core.caller;
 
-import it.unimi.dsi.fastutil.longs.LongSortedSet;
-import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
 import dev.tern.api.Instances;
 import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.Answer;
@@ -13,6 +11,8 @@ import dev.tern.core.call.UpdateReceipt;
 import dev.tern.core.cluster.Routes;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
+import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
+import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import it.unimi.dsi.fastutil.objects.Object2LongLinkedOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -81,7 +81,13 @@ final class NumberedUpdates {
    * @param below all its numbers lie above this
    */
   NumberedUpdates(
-      Loop loop, Routes routes, RequestTracker courier, WatchedUpdates watched, int maxTentative, long client, long below) {
+      Loop loop,
+      Routes routes,
+      RequestTracker courier,
+      WatchedUpdates watched,
+      int maxTentative,
+      long client,
+      long below) {
     this.highestIssued = below;
     this.watched = watched;
     this.floorEveryVerdicts = Math.ceilDiv(maxTentative, FLOORS_A_FULL_WINDOW);

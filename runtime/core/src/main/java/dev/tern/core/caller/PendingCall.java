@@ -1,17 +1,17 @@
 package dev.tern.core.caller;
 
-import org.jspecify.annotations.Nullable;
-import dev.tern.core.Pooling;
 import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.api.spi.RunStopped;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
+import dev.tern.core.Pooling;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.call.UpdateReceipt;
 import java.util.Objects;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -96,6 +96,11 @@ class PendingCall extends PendingRequest {
 
   final UpdateReceipt receipt(long issuedAtS) {
     return new UpdateReceipt(
-        region, actor, Objects.requireNonNull(request).method().id(), id, issuedAtS, pooling instanceof Pooling.Page page ? page : null);
+        region,
+        actor,
+        Objects.requireNonNull(request).method().id(),
+        id,
+        issuedAtS,
+        pooling instanceof Pooling.Page page ? page : null);
   }
 }

@@ -20,7 +20,9 @@ import org.jspecify.annotations.Nullable;
  * was lost, since his key may yet come by another way: the copy is then asked by the key.
  */
 final class PooledUpdates {
-  /** A key's second only names a page, but one that all could name for long would grow too large. */
+  /**
+   * A key's second only names a page, but one that all could name for long would grow too large.
+   */
   private static final long MOST_SKEW_S = 15;
 
   /** Makes a call under its key alone, as one that may be a repeat. */
@@ -37,7 +39,11 @@ final class PooledUpdates {
   private final Fallback fallback;
 
   PooledUpdates(
-      Loop loop, Routes routes, NumberedUpdates numbers, WatchedUpdates watched, Fallback fallback) {
+      Loop loop,
+      Routes routes,
+      NumberedUpdates numbers,
+      WatchedUpdates watched,
+      Fallback fallback) {
     this.loop = loop;
     this.routes = routes;
     this.numbers = numbers;

@@ -1,11 +1,9 @@
 package dev.tern.core.caller;
 
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
-import dev.tern.core.Pooling;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
+import dev.tern.core.Pooling;
 import dev.tern.core.call.StreamPosition;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Loop;
@@ -13,7 +11,9 @@ import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The order in which one Java client or one WebSocket has submitted its updates of multi-instance
@@ -129,15 +129,16 @@ public final class UpdateStream {
     while (!keys.isEmpty() && nowMs - keys.get(keys.firstLongKey()).firstSeenMs() > PLACE_KEPT_MS) {
       keys.removeFirst();
     }
-    UndecidedKey known =
-        keys.computeIfAbsent(hash(update, key), _ -> next(update, nowMs));
+    UndecidedKey known = keys.computeIfAbsent(hash(update, key), _ -> next(update, nowMs));
     if (keys.size() > (socket ? MOST_KEYS_OF_A_SOCKET : MOST_KEYS_OF_A_CLIENT)) {
       keys.removeFirst();
     }
     return known.position();
   }
 
-  /** Says that a key which has its position is pooled under a number, and returns its {@code after}. */
+  /**
+   * Says that a key which has its position is pooled under a number, and returns its {@code after}.
+   */
   long pool(Request update, long number) {
     UndecidedKey known = keys.get(hash(update, Objects.requireNonNull(update.idempotencyKey())));
     long serial = known.position().serial();

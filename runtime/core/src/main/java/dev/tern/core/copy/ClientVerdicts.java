@@ -1,9 +1,9 @@
 package dev.tern.core.copy;
 
-import dev.tern.core.Pooling;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
+import dev.tern.core.Pooling;
 import dev.tern.core.call.VerdictRun;
 import dev.tern.core.port.Peer;
 import dev.tern.core.state.ClientOutcomes;
@@ -424,7 +424,8 @@ final class ClientVerdicts {
     out.writeByte(
         (hasArchived() ? HAS_ARCHIVE : 0)
             | (era == 0 ? 0 : HAS_ERA)
-            | (methods == null ? 0 : HAS_METHODS) | (pool == null ? 0 : IS_POOL));
+            | (methods == null ? 0 : HAS_METHODS)
+            | (pool == null ? 0 : IS_POOL));
     if (era != 0) {
       out.writeVarLong(era).writeVarLong(undoneBelow);
     }

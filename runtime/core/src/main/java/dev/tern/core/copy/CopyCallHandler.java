@@ -1,12 +1,10 @@
 package dev.tern.core.copy;
 
-import java.util.HashMap;
-import java.util.Map;
-import dev.tern.core.Pooling;
 import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
 import dev.tern.core.CallId;
 import dev.tern.core.NumberedKey;
+import dev.tern.core.Pooling;
 import dev.tern.core.call.CallDates;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.call.StreamPosition;
@@ -22,7 +20,9 @@ import dev.tern.core.shard.TaskStorage;
 import dev.tern.core.state.LiveState;
 import dev.tern.core.state.RecordedUpdate;
 import dev.tern.core.state.StopCause;
+import java.util.HashMap;
 import java.util.Iterator;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -211,7 +211,8 @@ record CopyCallHandler(
         });
   }
 
-  private StreamQueues.Step stepAfterPage(CallAttempt attempt, PooledKeys.Lookup page, long stream) {
+  private StreamQueues.Step stepAfterPage(
+      CallAttempt attempt, PooledKeys.Lookup page, long stream) {
     CallId key = attempt.call().id();
     if (page.find(key) instanceof KeyPage.Entry it) {
       return numberedStep(it.number(), stream, archived -> repeatOfPooled(attempt, it, archived));
@@ -348,7 +349,9 @@ record CopyCallHandler(
     return !numbered.mayHave(key.id()) && !shard.sealed();
   }
 
-  /** A socket needs no mark while its last update is here, for that has dealt with all before it. */
+  /**
+   * A socket needs no mark while its last update is here, for that has dealt with all before it.
+   */
   private @Nullable StreamPosition positionToMark(CallMessage.Call call) {
     return call.position() instanceof StreamPosition position
             && position.mayOvertake()

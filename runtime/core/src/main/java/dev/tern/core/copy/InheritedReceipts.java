@@ -1,11 +1,11 @@
 package dev.tern.core.copy;
 
-import dev.tern.core.Pooling;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
+import dev.tern.core.Pooling;
 import dev.tern.core.call.UpdateReceipt;
 import dev.tern.core.call.VerdictRun;
 import dev.tern.core.cluster.Cluster;
@@ -110,7 +110,8 @@ public final class InheritedReceipts {
       return verdict;
     }
     boolean wouldBeKept = recent && number >= account.forgottenBelow();
-    return wouldBeKept || (mayVouch && account.vouchesFor(number, receipt.issuedAtS(), lowestQueued))
+    return wouldBeKept
+            || (mayVouch && account.vouchesFor(number, receipt.issuedAtS(), lowestQueued))
         ? null
         : FORGOTTEN;
   }
@@ -273,9 +274,11 @@ public final class InheritedReceipts {
                 recallFor(
                     shard,
                     receipt.withId(first.number()),
-                    found -> attempt.answerAfterCommit(pooledOutcome(shard, receipt, first, found)));
+                    found ->
+                        attempt.answerAfterCommit(pooledOutcome(shard, receipt, first, found)));
               } else {
-                recallFor(shard, receipt, found -> answer(shard, attempt, receipt, found, untraced));
+                recallFor(
+                    shard, receipt, found -> answer(shard, attempt, receipt, found, untraced));
               }
             });
   }
@@ -427,7 +430,8 @@ public final class InheritedReceipts {
     return archived;
   }
 
-  private static @Nullable ClientVerdicts accountIn(List<@Nullable StoredOutcome> found, long client) {
+  private static @Nullable ClientVerdicts accountIn(
+      List<@Nullable StoredOutcome> found, long client) {
     VerdictTable accounts =
         found.getFirst() instanceof StoredOutcome ofHeader
             ? VerdictTable.read(new Input(carriedBy(ofHeader)))

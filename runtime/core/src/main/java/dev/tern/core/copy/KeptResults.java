@@ -54,7 +54,9 @@ final class KeptResults {
     this.held = new BudgetShare(budget);
   }
 
-  /** Other verdicts must outlast their client's floor, as must a pool's, so they are saved at once. */
+  /**
+   * Other verdicts must outlast their client's floor, as must a pool's, so they are saved at once.
+   */
   static boolean include(VerdictRun run) {
     return run.confirmed() && !run.first().named() && !Pooling.numbers(run.first());
   }

@@ -21,7 +21,8 @@ final class KeyPage {
     /** Null unless the call is pooled. */
     static @Nullable Entry of(CallMessage.Call call) {
       return call.pooledKey() instanceof Pooling.Key key
-          ? new Entry(call.id(), key.second(), fingerprintOf(key.id()), call.method(), call.bornMs())
+          ? new Entry(
+              call.id(), key.second(), fingerprintOf(key.id()), call.method(), call.bornMs())
           : null;
     }
 

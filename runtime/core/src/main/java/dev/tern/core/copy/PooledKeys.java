@@ -111,7 +111,11 @@ final class PooledKeys {
 
   /** {@code emptied} hears that a sweep has left none of a pool's pages, so that it may close. */
   PooledKeys(
-      Shard shard, ActorId id, Activation activation, VerdictArchiveSweep sweeps, Runnable emptied) {
+      Shard shard,
+      ActorId id,
+      Activation activation,
+      VerdictArchiveSweep sweeps,
+      Runnable emptied) {
     this.shard = shard;
     this.id = id;
     this.activation = activation;
@@ -210,7 +214,8 @@ final class PooledKeys {
     parts.forEach(
         (name, part) -> {
           Output row = part.write(shard.host().scratch().truncate(0));
-          shard.write(Commit.Operation.APPEND, StoreKeys.keyPage(id, name), row.array(), row.size());
+          shard.write(
+              Commit.Operation.APPEND, StoreKeys.keyPage(id, name), row.array(), row.size());
         });
     parts.clear();
   }

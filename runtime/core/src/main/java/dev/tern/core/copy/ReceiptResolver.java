@@ -1,9 +1,9 @@
 package dev.tern.core.copy;
 
-import dev.tern.core.Pooling;
 import dev.tern.api.spi.Answer;
 import dev.tern.core.CallId;
 import dev.tern.core.NumberedKey;
+import dev.tern.core.Pooling;
 import dev.tern.core.call.UpdateReceipt;
 import dev.tern.core.call.VerdictRun;
 import dev.tern.core.shard.CallAttempt;

@@ -375,7 +375,10 @@ public final class StorelessCopy {
         ? !shard.host().unjournaledKeys().include(call)
             && (!call.id().chosen() || copy.confirmedKeys().loaded())
             && shard.outcomes().surelyAbsent(receipts.key(call.id()), Receipts.unheardOf(call))
-        : position != null && call.pooling() == null && !call.repeated() && !numbered.mayKnow(call.id().client());
+        : position != null
+            && call.pooling() == null
+            && !call.repeated()
+            && !numbered.mayKnow(call.id().client());
   }
 
   private boolean mayBeOvertaken(StreamPosition position) {

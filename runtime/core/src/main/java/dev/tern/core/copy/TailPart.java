@@ -1,7 +1,5 @@
 package dev.tern.core.copy;
 
-import java.util.HashSet;
-import java.util.Set;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
@@ -14,7 +12,9 @@ import dev.tern.core.shard.TaskKeyStamp;
 import dev.tern.core.state.RecordedUpdate;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

@@ -1,11 +1,11 @@
 package dev.tern.core.copy;
 
-import dev.tern.core.Pooling;
 import dev.tern.api.spi.Answer;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
 import dev.tern.core.Check;
 import dev.tern.core.NumberedKey;
+import dev.tern.core.Pooling;
 import dev.tern.core.activation.Activation;
 import dev.tern.core.call.CallMessage.Track;
 import dev.tern.core.call.UpdateReceipt;
@@ -141,10 +141,13 @@ final class VerdictStore {
   /** Whether an update may have come under this id itself, or been given a verdict under it. */
   boolean mayHave(CallId call) {
     return queued.contains(call)
-        || (accounts.peek(call.client()) instanceof ClientVerdicts it && it.mayKnow(call.sequence()));
+        || (accounts.peek(call.client()) instanceof ClientVerdicts it
+            && it.mayKnow(call.sequence()));
   }
 
-  /** Whether an update is known to be in the journal, or to have left it by the sequencer's word. */
+  /**
+   * Whether an update is known to be in the journal, or to have left it by the sequencer's word.
+   */
   boolean wasJournaled(CallId call) {
     return queued.contains(call)
         || (accounts.find(call.client()) instanceof ClientVerdicts account

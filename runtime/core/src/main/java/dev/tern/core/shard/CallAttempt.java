@@ -358,7 +358,8 @@ public final class CallAttempt implements Runnable, UpdateOrigin {
             call.era(),
             call.caller(),
             call.bornMs(),
-            call.resultMark(), call.pooling());
+            call.resultMark(),
+            call.pooling());
     stripped = true;
     staged = answer;
     list.hold(this, weightBytes() - heldBytes);

@@ -1,10 +1,10 @@
 package dev.tern.core.shard;
 
-import dev.tern.core.Pooling;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
+import dev.tern.core.Pooling;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;

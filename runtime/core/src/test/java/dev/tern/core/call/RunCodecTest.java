@@ -3,8 +3,6 @@ package dev.tern.core.call;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import org.jspecify.annotations.Nullable;
-import dev.tern.core.Pooling;
 import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
@@ -12,6 +10,7 @@ import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
+import dev.tern.core.Pooling;
 import dev.tern.core.call.CallMessage.Call;
 import dev.tern.core.call.CallMessage.Replies;
 import dev.tern.core.call.CallMessage.Reply;
@@ -20,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 final class RunCodecTest {

@@ -1,6 +1,5 @@
 package dev.tern.server.http;
 
-import java.util.HexFormat;
 import dev.tern.api.Invalid;
 import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.Answer;
@@ -16,6 +15,7 @@ import dev.tern.core.caller.UpdateStream;
 import dev.tern.core.cluster.Routes;
 import dev.tern.core.directory.Topology;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;

@@ -1,16 +1,14 @@
 package dev.tern.testkit.cluster;
 
-import java.util.function.Consumer;
-import java.util.Objects;
-import dev.tern.core.caller.UpdateStream;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
-import dev.tern.core.Pooling;
 import dev.tern.core.NumberedKey;
+import dev.tern.core.Pooling;
 import dev.tern.core.access.VerifiedToken;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.caller.Caller;
 import dev.tern.core.caller.CallerSettings;
+import dev.tern.core.caller.UpdateStream;
 import dev.tern.core.cluster.RemoteRoutes;
 import dev.tern.core.cluster.Routes;
 import dev.tern.core.port.Address;
@@ -18,6 +16,8 @@ import dev.tern.core.port.Loop;
 import dev.tern.core.port.Protocol;
 import dev.tern.testkit.world.SimNetwork;
 import dev.tern.testkit.world.SimProcess;
+import java.util.Objects;
+import java.util.function.Consumer;
 
 /** A client process, wired as the Java client is. */
 public final class SimClient {

@@ -1,17 +1,17 @@
 package dev.tern.testkit.simulation;
 
-import java.util.HashSet;
-import java.util.Set;
-import dev.tern.core.NumberedKey;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
+import dev.tern.core.NumberedKey;
 import dev.tern.core.caller.UpdateStream;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.history.Operation;
 import dev.tern.testkit.history.ProbedActor;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

@@ -235,7 +235,8 @@ final class ReceiptWorkload {
     int region = client.routes().region();
     if (!keyed && region != 0 && world.chance(playerShare)) {
       int player = world.random().nextInt(1, 100);
-      NumberedKey key = tag % 4 == 0 ? new NumberedKey(region, player, tag, 1) : client.keyOfPlayer(player, tag);
+      NumberedKey key =
+          tag % 4 == 0 ? new NumberedKey(region, player, tag, 1) : client.keyOfPlayer(player, tag);
       request = request.withIdempotencyKey(key.text());
     } else if (keyed) {
       request = request.withIdempotencyKey("key-" + tag);
@@ -289,7 +290,9 @@ final class ReceiptWorkload {
     if (TrackedUpdate.isVerdict(answer) && update.decidedIn == null && !asking.inquiry()) {
       update.decidedIn = turnover.latest(client.region().name());
     }
-    if (answer instanceof Answer.Confirmed it && !asking.inquiry() && !update.cameBySocket(asking)) {
+    if (answer instanceof Answer.Confirmed it
+        && !asking.inquiry()
+        && !update.cameBySocket(asking)) {
       boolean byOwnCopy = !update.keyed() && update.receipt != null;
       reads.told(client, update.subject, it.version(), byOwnCopy ? update.receipt.region() : 0);
     }

@@ -185,7 +185,10 @@ final class SimWorkload {
     int player = world.random().nextInt(1, PLAYERS);
     // One key in four is an older client's, which names no page.
     String key =
-        (append.tag() % 4 == 0 ? new NumberedKey(region, player, append.tag(), 1) : client.keyOfPlayer(player, append.tag())).text();
+        (append.tag() % 4 == 0
+                ? new NumberedKey(region, player, append.tag(), 1)
+                : client.keyOfPlayer(player, append.tag()))
+            .text();
     named.add(
         new Named(
             by -> !subject.multi() || by.routes().region() == region,

@@ -1,18 +1,18 @@
 package dev.tern.testkit.upgrade;
 
-import dev.tern.testkit.world.World;
-import java.util.function.Consumer;
-import java.util.Set;
-import dev.tern.api.spi.Request;
 import dev.tern.api.Instances;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Request;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimCluster;
 import dev.tern.testkit.invariant.Violation;
+import dev.tern.testkit.world.World;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
 /** Calls one vault, and keeps what the callers were told. */
@@ -72,7 +72,8 @@ final class VaultAccount {
         };
     gateway.callFresh(request, gateway.caller().newStream(), listener);
     World world = cluster.world();
-    world.after(world.random().nextLong(20_000) * World.MS, () -> gateway.caller().call(request, listener));
+    world.after(
+        world.random().nextLong(20_000) * World.MS, () -> gateway.caller().call(request, listener));
   }
 
   /** A refusal speaks for one attempt, and a message that the network repeated is another. */

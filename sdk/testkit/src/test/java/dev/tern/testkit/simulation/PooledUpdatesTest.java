@@ -31,7 +31,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Players whose updates a gateway in the east pools, for a lobby whose sequencer is in the west. */
+/**
+ * Players whose updates a gateway in the east pools, for a lobby whose sequencer is in the west.
+ */
 final class PooledUpdatesTest {
   private static final String KEY = "lobby";
   private static final ActorId LOBBY = ActorId.of(TickerType.INSTANCE.id(), KEY);
@@ -96,7 +98,8 @@ final class PooledUpdatesTest {
 
     for (Sent it : List.of(sent.getFirst(), sent.get(100), sent.getLast())) {
       assertThat(it.heard().getLast()).isInstanceOf(Answer.Confirmed.class);
-      assertThat(List.of(scenario.settled(other, it.request()), scenario.inquire(other, it.heard())))
+      assertThat(
+              List.of(scenario.settled(other, it.request()), scenario.inquire(other, it.heard())))
           .usingRecursiveFieldByFieldElementComparator()
           .containsOnly(it.heard().getLast());
     }
@@ -251,7 +254,8 @@ final class PooledUpdatesTest {
     NumberedKey key = gateway.keyOfPlayer(1, 1);
     long second = gateway.dateMs() / 1000;
     for (Pooling.Page page :
-        List.of(new Pooling.Page(7, second), new Pooling.Page(gateway.caller().pool(), second - 60))) {
+        List.of(
+            new Pooling.Page(7, second), new Pooling.Page(gateway.caller().pool(), second - 60))) {
       Request request =
           tick(1).withIdempotencyKey(new NumberedKey(key.region(), ++players, 1, 1, page).text());
       gateway.callFresh(request, gateway.caller().newStream(), _ -> {});
@@ -265,7 +269,8 @@ final class PooledUpdatesTest {
 
   /** Each of so many new players makes one update. */
   private List<Sent> play(int count) {
-    List<Sent> sent = Stream.generate(() -> send(tick(1), gateway.caller().newStream())).limit(count).toList();
+    List<Sent> sent =
+        Stream.generate(() -> send(tick(1), gateway.caller().newStream())).limit(count).toList();
     scenario.world.runForMs(3000);
     return sent;
   }

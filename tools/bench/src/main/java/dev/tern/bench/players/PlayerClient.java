@@ -1,12 +1,12 @@
 package dev.tern.bench.players;
 
-import dev.tern.core.Pooling;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tern.api.Instances;
 import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.NumberedKey;
+import dev.tern.core.Pooling;
 import dev.tern.core.caller.AttemptObserver;
 import dev.tern.core.port.Address;
 import dev.tern.transport.Endpoint;

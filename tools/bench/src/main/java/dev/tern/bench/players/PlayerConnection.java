@@ -1,10 +1,10 @@
 package dev.tern.bench.players;
 
-import java.util.HexFormat;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
 import dev.tern.transport.Endpoint;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;

@@ -1,12 +1,12 @@
 package dev.tern.simulator.standby;
 
-import dev.tern.testkit.cluster.SimClient;
-import dev.tern.core.Pooling;
-import dev.tern.core.NumberedKey;
 import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
+import dev.tern.core.NumberedKey;
+import dev.tern.core.Pooling;
 import dev.tern.core.schema.Catalog;
+import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimRegion;
 import dev.tern.testkit.invariant.Violation;
 import dev.tern.testkit.probe.MultiProbeRef;
