@@ -11,10 +11,8 @@ import dev.tern.core.call.StreamPosition;
 import dev.tern.core.call.VerdictRun;
 import dev.tern.core.shard.CallAttempt;
 import dev.tern.core.shard.HostStats;
-import dev.tern.core.shard.OutcomeStore;
 import dev.tern.core.shard.RegionContact;
 import dev.tern.core.shard.Shard;
-import dev.tern.core.shard.StoredOutcome;
 import dev.tern.core.shard.TaskKeyStamp;
 import dev.tern.core.shard.TaskStorage;
 import dev.tern.core.state.LiveState;
@@ -23,8 +21,6 @@ import dev.tern.core.state.StopCause;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.Map;
-import java.util.function.Consumer;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Answers a copy's callers: it runs their queries, and takes their updates into the journal. */
@@ -49,10 +45,6 @@ record CopyCallHandler(
           Answer.Cause.OVERLOADED,
           "too many clients and sockets have sent this actor several updates at once lately; share clients, or await each verdict");
 
-  /** It is stored nowhere, and no player is told it: the gateway goes on under the key. */
-  private static final Answer NOT_POOLED =
-      new Answer.Rejected("this update cannot be pooled; send it under its key", true);
-
   void serve(CallAttempt attempt) {
     RegionContact.noteIfOfTask(
         shard, attempt, RegionContact.Kind.UPDATED_THERE, subscription.sequencer().region());
@@ -65,8 +57,6 @@ record CopyCallHandler(
   }
 
   private void take(CallAttempt attempt) {
-    CallId call = attempt.call().id();
-    StreamPosition position = attempt.call().position();
     if (attempt.answered()) {
       return;
     }
@@ -74,27 +64,13 @@ record CopyCallHandler(
       awaitFirstState(attempt);
     } else if (attempt.isQuery()) {
       receipts.show(attempt, query(attempt));
-    } else if (!call.named() && numbered.lookUpWouldStall(call)) {
-      attempt.answer(StreamQueues.LOOKUP_GIVEN_UP);
-    } else if (!call.named() && attempt.call().pooling() instanceof Pooling.Page page) {
-      queueWithPage(attempt, page, position == null ? call.client() : position.stream());
-    } else if (mayHaveAlias(call)) {
-      long stream = position == null ? call.client() : position.stream();
-      queues.add(stream, attempt, stepWithAlias(attempt, stream));
-    } else if (position == null && call.named()) {
-      receipts.recall(attempt.call(), memory -> updateNamed(attempt, memory));
-    } else if (position == null) {
-      numbered.lookUp(call, archived -> updateNumbered(attempt, archived));
-    } else if (call.named()) {
-      queues.add(position.stream(), attempt, namedStep(attempt, position.stream()));
-    } else if (queues.isEmpty(position.stream()) && numbered.atHand(call)) {
-      updateNumbered(attempt, null);
     } else {
-      queues.add(
-          position.stream(),
-          attempt,
-          numberedStep(call, position.stream(), archived -> updateNumbered(attempt, archived)));
+      repeats().check(attempt);
     }
+  }
+
+  private RepeatCheck repeats() {
+    return new RepeatCheck(shard, copy, subscription, numbered, receipts, queues, this);
   }
 
   /** The answer for a numbered update that is in the journal. */
@@ -115,238 +91,6 @@ record CopyCallHandler(
     shard.host().stats().add(HostStats.Event.KEY_WITHDRAWN);
     copy.follow();
     return accept(RecordedUpdate.withdrawal(named, method, bornMs), null, null);
-  }
-
-  /** The lookup starts at once, so that a stream's lookups are under way side by side. */
-  private StreamQueues.Step namedStep(CallAttempt attempt, long stream) {
-    OutcomeStore.Lookup lookup =
-        shard
-            .outcomes()
-            .lookUp(receipts.key(attempt.call().id()), Receipts.unheardOf(attempt.call()));
-    if (!lookup.known()) {
-      lookup.whenKnown(copy.pinned(() -> queues.advance(stream)));
-    }
-    return new StreamQueues.Step() {
-      @Override
-      public boolean tryServe() {
-        if (lookup.known()) {
-          updateNamed(attempt, lookup.memory());
-        }
-        return lookup.known();
-      }
-
-      @Override
-      public void end() {
-        lookup.close();
-      }
-    };
-  }
-
-  /** A copy that was closed may have opened again, but its shard stays sealed. */
-  private boolean mayHaveAlias(CallId call) {
-    return NumberedKey.spells(call) && shard.sealed();
-  }
-
-  /** Looks for an update under its number and under its {@linkplain NumberedKey#aliasOf alias}. */
-  private StreamQueues.Step stepWithAlias(CallAttempt attempt, long stream) {
-    CallId call = attempt.call().id();
-    OutcomeStore.Lookup alias = shard.outcomes().lookUp(receipts.key(NumberedKey.aliasOf(call)));
-    if (!alias.known()) {
-      alias.whenKnown(copy.pinned(() -> queues.advance(stream)));
-    }
-    StreamQueues.Step byNumber =
-        numberedStep(
-            call,
-            stream,
-            archived -> {
-              if (alias.memory() instanceof StoredOutcome memory) {
-                repeatOfAlias(attempt, memory);
-              } else {
-                updateNumbered(attempt, archived);
-              }
-            });
-    return new StreamQueues.Step() {
-      @Override
-      public boolean tryServe() {
-        return alias.known() && byNumber.tryServe();
-      }
-
-      @Override
-      public void end() {
-        alias.close();
-      }
-    };
-  }
-
-  /** Looks for a key among the pooled ones, and failing that as for any other. */
-  private void queueWithPage(CallAttempt attempt, Pooling.Page name, long stream) {
-    if (!(numbered.openPage(name) instanceof PooledKeys.Lookup page)) {
-      attempt.answer(PooledKeys.TOO_MANY_READS);
-      return;
-    }
-    if (!page.known()) {
-      page.whenKnown(copy.pinned(() -> queues.advance(stream)));
-    }
-    queues.add(
-        stream,
-        attempt,
-        new StreamQueues.Step() {
-          private StreamQueues.@Nullable Step next;
-
-          @Override
-          public boolean tryServe() {
-            if (next == null && page.known()) {
-              next = stepAfterPage(attempt, page, stream);
-            }
-            return next != null && next.tryServe();
-          }
-
-          @Override
-          public void end() {
-            page.close();
-            if (next != null) {
-              next.end();
-            }
-          }
-        });
-  }
-
-  private StreamQueues.Step stepAfterPage(
-      CallAttempt attempt, PooledKeys.Lookup page, long stream) {
-    CallId key = attempt.call().id();
-    if (page.find(key) instanceof KeyPage.Entry it) {
-      return numberedStep(it.number(), stream, archived -> repeatOfPooled(attempt, it, archived));
-    }
-    // A sealed shard pools no more.
-    if (mayHaveAlias(key)) {
-      return stepWithAlias(attempt, stream);
-    }
-    return numberedStep(
-        key,
-        stream,
-        archived -> {
-          if (page.find(key) == null) {
-            updateNumbered(attempt, archived);
-          } else {
-            attempt.answer(PooledKeys.POOLED_MEANWHILE);
-          }
-        });
-  }
-
-  private void repeatOfPooled(
-      CallAttempt attempt, KeyPage.Entry first, @Nullable VerdictRuns archived) {
-    CallId number = first.number();
-    if (first.method() != attempt.call().method()) {
-      attempt.answer(StoredOutcome.OTHER_METHOD);
-    } else if (numbered.isQueued(number)) {
-      receipts.watch(number, attempt.call().id(), attempt.from());
-      update(attempt, stillQueued(), copy.usedAtS());
-    } else if (numbered.account(number.client()) instanceof ClientVerdicts pool
-        && pool.verdictOn(number.sequence(), archived) instanceof Answer verdict) {
-      repeat(attempt, pool, number.sequence(), verdict);
-    } else {
-      attempt.answer(CallDates.TOO_OLD);
-    }
-  }
-
-  /** It never gets a receipt, which would name a number that no journal has. */
-  private void repeatOfAlias(CallAttempt attempt, StoredOutcome memory) {
-    if (memory.answerTo(attempt.call()) instanceof Answer.Tentative) {
-      receipts.withhold(attempt, () -> lookAgain(attempt));
-    } else {
-      updateNamed(attempt, memory);
-    }
-  }
-
-  /** What the archive gives is soon out of date, so it is read only in the update's turn. */
-  private StreamQueues.Step numberedStep(
-      CallId call, long stream, Consumer<@Nullable VerdictRuns> serve) {
-    return new StreamQueues.Step() {
-      private boolean reading;
-      private boolean served;
-
-      @Override
-      public boolean tryServe() {
-        if (!reading) {
-          numbered.lookUp(call, this::found);
-          reading = true;
-        }
-        return served;
-      }
-
-      private void found(@Nullable VerdictRuns archived) {
-        serve.accept(archived);
-        served = true;
-        if (reading) {
-          queues.advance(stream);
-        }
-      }
-    };
-  }
-
-  private void updateNamed(CallAttempt attempt, @Nullable StoredOutcome memory) {
-    if (memory == null) {
-      update(attempt, null, shard.clockS());
-    } else if (doubtAfterRestore(memory::outdatedIn) instanceof Answer doubt) {
-      attempt.answer(doubt);
-    } else {
-      update(attempt, memory.answerTo(attempt.call()), memory.keptAtS());
-    }
-  }
-
-  /**
-   * A verdict is kept here and the state elsewhere, so a restore takes back the one and not the
-   * other. Null if none has, since this verdict was given.
-   */
-  private @Nullable Answer doubtAfterRestore(IntPredicate outdatedIn) {
-    if (outdatedIn.test(subscription.sequencer().era())) {
-      shard.host().stats().add(HostStats.Event.OUTCOME_OUTDATED);
-      return new Answer.InDoubt(
-          "this update was confirmed, and the actor has since been restored from a backup that may lack it; read the actor, and if need be submit it under a new key");
-    }
-    // An heir has the verdicts of a region that left, and may never have had a copy of its own.
-    return !subscription.current() && outdatedIn.test(shard.host().cluster().topology().era())
-        ? new Answer.InDoubt("the actor's region has yet to say whether it was restored; try again")
-        : null;
-  }
-
-  private void updateNumbered(CallAttempt attempt, @Nullable VerdictRuns archived) {
-    CallId call = attempt.call().id();
-    if (!numbered.admits(call.client())) {
-      attempt.answer(VerdictStore.TOO_MANY_CLIENTS);
-      return;
-    }
-    ClientVerdicts account =
-        numbered.hear(call.client(), attempt.call().floor(), attempt.from(), copy.usedAtS());
-    account.noteDate(attempt.call().bornMs());
-    Answer earlier =
-        numbered.isQueued(call)
-            ? stillQueued()
-            : VerdictStore.recall(account, call.sequence(), archived);
-    if (earlier != null && account.usedForOtherMethod(call.sequence(), attempt.call().method())) {
-      attempt.answer(StoredOutcome.OTHER_METHOD);
-    } else if (earlier != null) {
-      repeat(attempt, account, call.sequence(), earlier);
-    } else if (attempt.call().pooledKey() instanceof Pooling.Key key && !mayPool(key)) {
-      shard.host().stats().add(HostStats.Event.UPDATE_NOT_POOLED);
-      attempt.answer(NOT_POOLED);
-    } else {
-      update(attempt, null, copy.usedAtS());
-    }
-  }
-
-  private void repeat(CallAttempt attempt, ClientVerdicts account, long number, Answer earlier) {
-    if (earlier instanceof Answer.Confirmed
-        && doubtAfterRestore(era -> account.outdatedIn(era, number)) instanceof Answer doubt) {
-      attempt.answer(doubt);
-    } else {
-      update(attempt, earlier, copy.usedAtS());
-    }
-  }
-
-  /** Its repeat may have come first. And an heir may have been given the pages already. */
-  private boolean mayPool(Pooling.Key key) {
-    return !numbered.mayHave(key.id()) && !shard.sealed();
   }
 
   /**
@@ -406,7 +150,7 @@ record CopyCallHandler(
   }
 
   /** {@code earlier} is what an earlier attempt at the call came to, if there was one. */
-  private void update(CallAttempt attempt, @Nullable Answer earlier, long issuedAtS) {
+  void update(CallAttempt attempt, @Nullable Answer earlier, long issuedAtS) {
     Answer answer = earlier;
     StreamPosition position = attempt.call().position();
     if (attempt.answered()) {
@@ -437,24 +181,13 @@ record CopyCallHandler(
       answer = accept(update, positionToMark(attempt.call()), attempt);
     }
     if (answer instanceof Answer.Tentative && shard.meta().copiesClosed()) {
-      receipts.withhold(attempt, () -> lookAgain(attempt));
+      receipts.withhold(attempt, () -> repeats().lookAgain(attempt));
     } else if (answer instanceof Answer.Tentative) {
       receipts.issue(attempt, answer, shard.clock().receiptTimeS(issuedAtS));
     } else if (earlier == null) {
       attempt.answer(answer);
     } else {
       saves.tell(attempt, earlier);
-    }
-  }
-
-  private void lookAgain(CallAttempt attempt) {
-    CallId call = attempt.call().id();
-    if (call.named()) {
-      receipts.recall(call, memory -> updateNamed(attempt, memory));
-    } else if (mayHaveAlias(call) || attempt.call().pooling() instanceof Pooling.Page) {
-      take(attempt);
-    } else {
-      numbered.lookUp(call, archived -> updateNumbered(attempt, archived));
     }
   }
 
