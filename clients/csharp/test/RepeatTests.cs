@@ -153,6 +153,19 @@ internal static class RepeatTests
         Same(script.Asked().Requests, first.Requests);
     }
 
+    public static void ASharedActorsKeyNamesTheNodesPoolAndARepeatKeepsIt()
+    {
+        using var script = new Script { Pool = "00000000000000aa" };
+        _ = (script.Single.Append("a"), script.Multi.Append("b"));
+        ScriptedSocket first = script.Asked(2);
+        script.Pool = "00000000000000bb";
+
+        first.Break();
+
+        Same(first.All("idempotencyKey").Select(it => string.Join(' ', ((string)it!).Split('.').Skip(4))), new[] { "", $"00000000000000aa {LongAgoMs / 1000}" });
+        Same(script.Asked(2).All("idempotencyKey"), first.All("idempotencyKey"));
+    }
+
     public static void AFloorPassesOnlyNumbersWhoseOutcomeIsKnown()
     {
         using var script = new Script(it => it.Timeout = TimeSpan.FromSeconds(1));

@@ -46,6 +46,26 @@ describe("a player's client", { timeout: 60_000 }, () => {
     assert.deepEqual([repeat.idempotencyKey, repeat.fresh], [latest(first).idempotencyKey, undefined]);
   });
 
+  test("names the node's pool in a shared actor's key, and keeps that key in a repeat", async (t) => {
+    const script = new Script(t);
+    Object.assign(script.greeting, { pool: "00000000000000aa", timeMs: 5_000_000 });
+    script.client.actor(SingleLog, "k").append("a").catch(() => {});
+    const first = await script.asked();
+    assert.match(latest(first).idempotencyKey, /\.1\.1$/);
+    script.client.actor(MultiLog, "k").append("a").catch(() => {});
+    const { idempotencyKey } = latest(first);
+    assert.match(idempotencyKey, /\.00000000000000aa\.50\d\d$/);
+    Object.assign(script.greeting, { pool: "00000000000000bb", timeMs: 9_000_000 });
+    first.emit("close");
+
+    const second = await script.asked();
+    await eventually("both repeats", () => second.requests.length === 2);
+
+    assert.deepEqual([latest(second).idempotencyKey, latest(second).fresh], [idempotencyKey, undefined]);
+    script.client.actor(MultiLog, "k").append("b").catch(() => {});
+    assert.match(latest(second).idempotencyKey, /\.00000000000000bb\.90\d\d$/);
+  });
+
   test("leaves the stream of a key that is in doubt, so that it can still be asked after", async (t) => {
     const script = new Script(t);
     const log = script.client.actor(SingleLog, "k");

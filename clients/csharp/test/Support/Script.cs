@@ -28,6 +28,7 @@ internal sealed class Script : SynchronizationContext, IPlatform, IDisposable
 
     /// <summary>What a greeting tells.</summary>
     public long? TimeMs { get; set; } = LongAgoMs;
+    public string? Pool { get; set; }
     public int? Protocol { get; set; } = 2;
     public long? ExpiresInMs { get; set; }
     public long? HeartbeatMs { get; set; }
@@ -111,7 +112,7 @@ internal sealed class ScriptedSocket : ISocket
     {
         JsonNode frame = JsonNode.Parse(text)!;
         Seen ??= (string?)frame["seen"];
-        var greeting = new { id = 0, status = "ok", region = Region, regionId = Region.Length, timeMs = _script.TimeMs, protocol = _script.Protocol, expiresInMs = _script.ExpiresInMs, heartbeatMs = _script.HeartbeatMs };
+        var greeting = new { id = 0, status = "ok", region = Region, regionId = Region.Length, timeMs = _script.TimeMs, protocol = _script.Protocol, pool = _script.Pool, expiresInMs = _script.ExpiresInMs, heartbeatMs = _script.HeartbeatMs };
         switch ((string?)frame["op"])
         {
             case "hello": _script.Post(_ => Say(JsonSerializer.Serialize(greeting)), null); break;

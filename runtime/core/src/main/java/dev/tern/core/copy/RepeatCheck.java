@@ -27,7 +27,7 @@ record RepeatCheck(
     Receipts receipts,
     StreamQueues queues,
     CopyCallHandler teller) {
-  /** It is stored nowhere, and no player is told it: the gateway goes on under the key. */
+  /** For a pooled call whose repeat came first. Only its gateway hears it, and repeats the key. */
   private static final Answer NOT_POOLED =
       new Answer.Rejected("this update cannot be pooled; send it under its key", true);
 
@@ -270,7 +270,10 @@ record RepeatCheck(
       attempt.answer(StoredOutcome.OTHER_METHOD);
     } else if (earlier != null) {
       repeat(attempt, account, call.sequence(), earlier);
-    } else if (attempt.call().pooledKey() instanceof Pooling.Key key && !mayPool(key)) {
+    } else if (attempt.call().pooledKey() != null && shard.sealed()) {
+      // Its heir may have been given the pages. The gateway pools no more once it has heard.
+      attempt.answer(Receipts.LEAVING);
+    } else if (attempt.call().pooledKey() instanceof Pooling.Key key && numbered.mayHave(key.id())) {
       shard.host().stats().add(HostStats.Event.UPDATE_NOT_POOLED);
       attempt.answer(NOT_POOLED);
     } else {
@@ -285,11 +288,6 @@ record RepeatCheck(
     } else {
       teller.update(attempt, earlier, copy.usedAtS());
     }
-  }
-
-  /** Its repeat may have come first. And an heir may have been given the pages already. */
-  private boolean mayPool(Pooling.Key key) {
-    return !numbered.mayHave(key.id()) && !shard.sealed();
   }
 
   void lookAgain(CallAttempt attempt) {

@@ -3,6 +3,7 @@ package dev.tern.server.http;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tern.core.call.UpdateReceipt;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.tern.server.Loopback;
@@ -254,6 +255,35 @@ class SocketTest {
     assertThat(verdict(new Client().greeted(), update + "}")).isEqualTo("confirmed");
 
     assertThat(multiEntries("numbered")).containsExactly("a");
+  }
+
+  @Test
+  void soDoesOneThatWasPooledOverHttpToo() throws Exception {
+    Client client = new Client();
+    JsonNode greeting = client.ask("{'id':0,'op':'hello'}");
+    String page = greeting.path("pool").asText() + "." + greeting.path("timeMs").asLong() / 1000;
+    int players = 300;
+    String key = "";
+    for (int player = 1; player <= players; player++) {
+      key = "tern#1.%016x.1.1.%s".formatted(player, page);
+      client.send(
+          multiAppend(player, "pooled", "a", false)
+              .replace("}", ",'idempotencyKey':'" + key + "','fresh':true}"));
+    }
+    String receipt = "";
+    for (int confirmed = 0; confirmed < players; ) {
+      JsonNode answer = client.next();
+      confirmed += answer.path("status").asText().equals("confirmed") ? 1 : 0;
+      receipt = answer.path("receipt").asText(receipt);
+    }
+
+    JsonNode repeat =
+        Loopback.post(PORT, "/v1/actors/MultiLog/pooled/append", "[\"a\"]", "Idempotency-Key", key)
+            .json();
+
+    assertThat(UpdateReceipt.parse(receipt).page()).isNotNull();
+    assertThat(repeat.path("result").asInt()).isEqualTo(players);
+    assertThat(multiEntries("pooled")).hasSize(players);
   }
 
   @Test

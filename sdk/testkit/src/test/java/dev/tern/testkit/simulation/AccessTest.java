@@ -83,6 +83,20 @@ final class AccessTest {
     return client;
   }
 
+  @Test
+  void onlyANodeMayPool() {
+    SimClient ana = player(scenario.west, "ana");
+    ana.caller().poolFrom(1);
+    Request update =
+        MultiProbeRef.Requests.append("ana", 1, 0).withIdempotencyKey(ana.keyOfPlayer(1, 1).text());
+    List<Answer> answers = new ArrayList<>();
+
+    ana.callFresh(update, ana.caller().newStream(), answers::add);
+    scenario.world.runForMs(2000);
+
+    assertThat(answers).singleElement().asString().contains("only a node may pool");
+  }
+
   private Answer outcome(SimClient client, Request request) {
     List<Answer> answers = scenario.call(client, request);
     scenario.world.runForMs(2000);
