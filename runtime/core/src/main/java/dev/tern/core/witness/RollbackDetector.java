@@ -454,7 +454,11 @@ final class RollbackDetector implements ShardWitnesses {
     }
     boolean asksBack = !witness.answered && note.answers() == 0;
     CommitMarkMessage answer = notes.write(witness, asksBack ? run : 0, note, false);
-    attendNow();
+    if (settled && !note.onDisk()) {
+      attendLater(); // Its own region's witnesses are asked in its turn, with other shards'.
+    } else {
+      attendNow();
+    }
     return note.question() == 0 ? null : answer;
   }
 
