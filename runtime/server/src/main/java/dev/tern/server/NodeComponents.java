@@ -120,15 +120,15 @@ record NodeComponents(
         hosts.isEmpty()
             ? gateways
             : hosts.stream().map(it -> startHttpLoop(it, transport)).toList();
-    loop.execute(() -> stalls.watchLoop("store", loop::schedule));
+    loop.onTurn(stalls.watchLoop("store"));
     for (HostLoop host : hosts) {
       Endpoint own = host.endpoint();
-      own.execute(() -> stalls.watchLoop("host " + own.id(), new LoopTimers(own, true)));
+      own.onTurn(stalls.watchLoop("host " + own.id()));
       stalls.watchHost(host.host().stats());
     }
     for (Gateway gateway : httpLoops) {
       Endpoint own = gateway.endpoint();
-      own.execute(() -> stalls.watchLoop("http " + own.id(), new LoopTimers(own, false)));
+      own.onTurn(stalls.watchLoop("http " + own.id()));
     }
     return new NodeComponents(hosts, identity, store, gateways, httpLoops, loop);
   }

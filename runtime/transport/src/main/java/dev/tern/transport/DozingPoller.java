@@ -35,6 +35,8 @@ final class DozingPoller extends ForwardingPoller {
 
   private static final long ALERT_NANOS = 1_000_000_000;
 
+  final TurnMeter turns = new TurnMeter();
+
   private final Supplier<IoHandler> sets;
   private final Runnable dozeEnded;
   private final boolean epoll;
@@ -50,7 +52,6 @@ final class DozingPoller extends ForwardingPoller {
 
   private long readBytes;
   private long alertUntilNanos = System.nanoTime();
-  private long dozedUntilNanos = alertUntilNanos;
   private boolean dozing;
   private long dozeUntilNanos;
   private boolean catchingUp;
@@ -117,14 +118,12 @@ final class DozingPoller extends ForwardingPoller {
     return dozing ? dozeUntilNanos - atNanos : 0;
   }
 
-  long dozedUntilNanos() {
-    return dozedUntilNanos;
-  }
-
   void turnEnded() {
+    long nowNanos = System.nanoTime();
+    turns.turnEnded(nowNanos);
     if (catchingUp) {
       catchingUp = false;
-      catchUpNanos += Math.min(System.nanoTime() - wokeNanos, LONGEST_TURN_NANOS) / 8;
+      catchUpNanos += Math.min(nowNanos - wokeNanos, LONGEST_TURN_NANOS) / 8;
     }
   }
 
@@ -145,22 +144,27 @@ final class DozingPoller extends ForwardingPoller {
 
   @Override
   public int run(IoHandlerContext loop) {
+    int handled = poll(loop);
+    turns.pollEnded(System.nanoTime());
+    return handled;
+  }
+
+  private int poll(IoHandlerContext loop) {
     if (!dozing || !(urgentSet instanceof IoHandler set)) {
-      return super.run(loop);
+      return super.run(turns.around(loop));
     }
     int handled =
         dozeUntilNanos - System.nanoTime() > 0
-            ? set.run(new ShortWait(loop, true, dozeUntilNanos))
+            ? set.run(turns.around(new ShortWait(loop, true, dozeUntilNanos)))
             : 0;
     wokeNanos = System.nanoTime();
-    dozedUntilNanos = wokeNanos + Math.min(0, dozeUntilNanos - wokeNanos);
     if (dozeUntilNanos - wokeNanos > 0) {
       return handled;
     }
     dozing = false;
     catchingUp = true;
     dozeEnded.run();
-    return handled + super.run(new ShortWait(loop, false, wokeNanos));
+    return handled + super.run(turns.around(new ShortWait(loop, false, wokeNanos)));
   }
 
   /** Each set heeds this only while the loop sleeps on it. */

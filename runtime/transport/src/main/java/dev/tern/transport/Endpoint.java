@@ -33,6 +33,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
@@ -112,11 +113,6 @@ public final class Endpoint implements Loop, NodeNetwork, AutoCloseable {
   /** Whether the calling thread is this endpoint's. */
   public boolean inLoop() {
     return loop.inEventLoop();
-  }
-
-  /** Whether any socket is open on this endpoint. */
-  public boolean hasChannels() {
-    return loop.hasChannels();
   }
 
   /** Computes something on this endpoint's thread, for another thread. */
@@ -253,9 +249,9 @@ public final class Endpoint implements Loop, NodeNetwork, AutoCloseable {
     answers.release();
   }
 
-  /** When the loop last stopped dozing. Until then, loose timers were late by design. */
-  public long dozedUntilNanos() {
-    return loop.poller().dozedUntilNanos();
+  /** Sets who is told how long each turn of the loop took. It is told on the loop. */
+  public void onTurn(LongConsumer tookNanos) {
+    execute(() -> loop.poller().turns.onTurn(tookNanos));
   }
 
   @Override

@@ -22,6 +22,7 @@ final class Sockets {
   private static final int READ_BYTES = SpareBuffer.BYTES;
 
   private static final int READS_PER_TURN = 4;
+  private static final int STRANGER_READ_BYTES = 2048;
 
   private final boolean epoll;
   private final WriteBufferWaterMark queueBound;
@@ -36,7 +37,13 @@ final class Sockets {
   }
 
   Channel newChannel() {
-    return epoll ? new EpollSocketChannel() : new NioSocketChannel();
+    return meet(epoll ? new EpollSocketChannel() : new NioSocketChannel());
+  }
+
+  /** Call it before the first read, since a channel keeps the allocator that it had then. */
+  static Channel meet(Channel channel) {
+    channel.config().setRecvByteBufAllocator(new ReadBuffers().maxMessagesPerRead(READS_PER_TURN));
+    return channel;
   }
 
   ServerChannel newServerChannel() {
@@ -55,21 +62,25 @@ final class Sockets {
   void prepare(Channel channel) {
     channel.config().setOption(ChannelOption.TCP_NODELAY, true);
     channel.config().setWriteBufferWaterMark(queueBound);
-    channel.config().setRecvByteBufAllocator(new ReadBuffers().maxMessagesPerRead(READS_PER_TURN));
+    channel.config().<ReadBuffers>getRecvByteBufAllocator().ofStranger = false;
   }
 
   private static final class ReadBuffers extends DefaultMaxMessagesRecvByteBufAllocator {
+    boolean ofStranger = true;
+
     @Override
     public ExtendedHandle newHandle() {
       return new MaxMessageHandle() {
         @Override
         public int guess() {
-          return READ_BYTES;
+          return ofStranger ? STRANGER_READ_BYTES : READ_BYTES;
         }
 
         @Override
         public ByteBuf allocate(ByteBufAllocator pool) {
-          return SpareBuffer.take(READ_BYTES, pool);
+          return ofStranger
+              ? pool.ioBuffer(STRANGER_READ_BYTES)
+              : SpareBuffer.take(READ_BYTES, pool);
         }
       };
     }

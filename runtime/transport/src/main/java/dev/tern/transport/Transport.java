@@ -111,7 +111,8 @@ public final class Transport implements AutoCloseable {
     Transport transport = new Transport(settings, doorman);
     PeerAuthenticator admission = new PeerAuthenticator(settings, doorman, transport.limiter);
     try {
-      Channel port = transport.accept(bind, channel -> transport.receive(channel, admission));
+      Channel port =
+          transport.accept(bind, channel -> transport.receive(Sockets.meet(channel), admission));
       int number = ((InetSocketAddress) port.localAddress()).getPort();
       transport.self = new Address(settings.region(), advertisedHost, number, 0);
       return transport;

@@ -51,10 +51,6 @@ final class TurnLoop extends SingleThreadIoEventLoop {
     };
   }
 
-  boolean hasChannels() {
-    return getNumOfRegisteredChannels() > 0;
-  }
-
   DozingPoller poller() {
     return (DozingPoller) ioHandler();
   }

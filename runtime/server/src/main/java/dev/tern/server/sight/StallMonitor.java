@@ -13,19 +13,18 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Notices what holds calls up in one process. At each tick it sees whether the {@link TickThread}
- * overslept or a collection ran, and each loop has a timer that sees how late it is. Nothing is
- * done for a call. Any thread may use it.
+ * overslept or a collection ran, and each loop says how long its turns take. Nothing is done for a
+ * call. Any thread may use it.
  */
 public final class StallMonitor implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(StallMonitor.class);
   private static final long MS = 1_000_000;
-  private static final long TICK_MS = 10;
-  private static final long UNUSED_LOOP_TICK_MS = 250;
   private static final long LEAST_STALL_MS = 5;
   private static final long LEAST_SYNC_MS = 10;
   private static final long WORTH_A_LINE_MS = 100;
@@ -50,46 +49,6 @@ public final class StallMonitor implements AutoCloseable {
   private long coldReads;
   private long shardsOpened;
 
-  /** Runs a task on a loop after so many nanoseconds. */
-  public interface Timers {
-    void schedule(long delayNanos, Runnable task);
-
-    /** A loop that has no use is seldom woken. */
-    default boolean inUse() {
-      return true;
-    }
-
-    /** For how long the loop itself chose to put off a timer that was due then. */
-    default long putOffNanos(long dueNanos) {
-      return 0;
-    }
-  }
-
-  /** A timer that sees how late it is. Waking the loop from outside would cost more. */
-  private final class LoopProbe implements Runnable {
-    private final String name;
-    private final Timers loop;
-
-    private long dueNanos = System.nanoTime();
-
-    LoopProbe(String name, Timers loop) {
-      this.name = name;
-      this.loop = loop;
-    }
-
-    @Override
-    public void run() {
-      long nowNanos = System.nanoTime();
-      long lateMs = (nowNanos - dueNanos - loop.putOffNanos(dueNanos)) / MS;
-      long gapNanos = (loop.inUse() ? TICK_MS : UNUSED_LOOP_TICK_MS) * MS;
-      dueNanos = nowNanos + gapNanos;
-      if (!closed) {
-        loop.schedule(gapNanos, this);
-      }
-      note(Cause.LOOP, name, lateMs, LEAST_STALL_MS);
-    }
-  }
-
   /** Sees what stopped the whole process. */
   private final class PauseProbe implements TickThread.Listener {
     /** The "cycles" of a concurrent collector stop nothing. */
@@ -102,9 +61,9 @@ public final class StallMonitor implements AutoCloseable {
 
     @Override
     public boolean tick(long plannedNanos, long sleptNanos) {
+      long oversleptMs = (sleptNanos - plannedNanos) / MS;
       long pausedMs = collectedMs(collectors) - collectedMs;
       collectedMs += pausedMs;
-      long oversleptMs = (sleptNanos - plannedNanos) / MS;
       boolean stalled = oversleptMs - pausedMs >= LEAST_STALL_MS;
       lag.tick(sleptNanos, stalled ? oversleptMs : 0);
       try {
@@ -143,9 +102,9 @@ public final class StallMonitor implements AutoCloseable {
         });
   }
 
-  /** Call it on the loop. */
-  public void watchLoop(String name, Timers loop) {
-    new LoopProbe(name, loop).run();
+  /** Returns what is to be told how many nanoseconds each turn of that loop took. */
+  public LongConsumer watchLoop(String name) {
+    return tookNanos -> note(Cause.LOOP, name, tookNanos / MS, LEAST_STALL_MS);
   }
 
   public void watchHost(HostStats stats) {

@@ -4,16 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.core.shard.HostStats;
 import dev.tern.server.sight.Stall.Cause;
+import dev.tern.transport.Endpoint;
+import dev.tern.transport.Transport;
+import dev.tern.transport.TransportSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -35,20 +35,14 @@ class StallMonitorTest {
 
   @Test
   void aBlockedLoopIsNamed() throws InterruptedException {
-    try (ScheduledExecutorService loop = Executors.newSingleThreadScheduledExecutor()) {
-      loop.execute(
-          () -> {
-            watch.watchLoop(
-                "host 3",
-                (nanos, task) -> {
-                  var _ = loop.schedule(task, nanos, TimeUnit.NANOSECONDS);
-                });
-            LockSupport.parkNanos(300_000_000);
-          });
+    try (Transport transport = Transport.client(TransportSettings.of("test", "west"))) {
+      Endpoint loop = transport.endpoint(3);
+      loop.onTurn(watch.watchLoop("host 3"));
+      loop.scheduleMs(1000, () -> LockSupport.parkNanos(300_000_000));
 
-      assertThat(await(it -> it.cause() == Cause.LOOP && it.lengthMs() >= 250).detail())
-          .isEqualTo("host 3");
-      watch.close();
+      Stall stall = await(it -> it.cause() == Cause.LOOP && it.lengthMs() >= 250);
+
+      assertThat(stall.detail()).isEqualTo("host 3");
     }
   }
 
