@@ -12,6 +12,8 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -49,6 +51,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   private final DozingPoller poller;
   private final FrameReader reader;
   private final TrafficCounters.Totals totals;
+  private @Nullable PlainSocket plain;
   private boolean unanswered;
   private boolean answerOwed;
   private int unansweredSweeps;
@@ -89,7 +92,12 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   void write(FrameWriter frames) {
     try {
       Output out = frames.seal();
-      write(SpareBuffer.take(out.size(), channel.alloc()).writeBytes(out.array(), 0, out.size()));
+      noteWrite(out.size());
+      int taken = plain == null ? 0 : plain.write(out.array(), out.size());
+      int rest = out.size() - taken;
+      if (rest > 0) {
+        write(SpareBuffer.take(rest, channel.alloc()).writeBytes(out.array(), taken, rest));
+      }
     } finally {
       frames.clear();
     }
@@ -98,16 +106,20 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   /** If bytes came in and nothing has gone back for a whole sweep, says so with an empty frame. */
   void acknowledge() {
     if (answerOwed && sweepsSinceWrite > 1 && channel.isWritable()) {
+      noteWrite(FrameWriter.HEADER_BYTES);
       write(channel.alloc().ioBuffer(FrameWriter.HEADER_BYTES).writeZero(FrameWriter.HEADER_BYTES));
     }
   }
 
-  private void write(ByteBuf bytes) {
-    totals.sentBytes().add(bytes.readableBytes());
+  private void noteWrite(int bytes) {
+    totals.sentBytes().add(bytes);
     totals.writes().increment();
     unanswered = true;
     answerOwed = false;
     sweepsSinceWrite = 0;
+  }
+
+  private void write(ByteBuf bytes) {
     channel.writeAndFlush(bytes, channel.voidPromise());
   }
 
@@ -162,13 +174,43 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes) {
-    totals.receivedBytes().add(bytes.readableBytes());
+    take(bytes.nioBuffer());
+    // The handshake's handlers go, and that of TLS stays.
+    if (plain == null
+        && channel.pipeline().first() == this
+        && PlainSocket.of(channel, poller) instanceof PlainSocket socket) {
+      plain = socket;
+      poller.readFirst(channel, () -> read(socket));
+    }
+  }
+
+  /** Returns false if the channel must read for itself. */
+  private boolean read(PlainSocket socket) {
+    try {
+      int count = Sockets.READ_BYTES;
+      for (int i = 0; i < Sockets.READS_PER_TURN && count == Sockets.READ_BYTES; i++) {
+        if (!(socket.read() instanceof ByteBuffer bytes)) {
+          return i > 0;
+        }
+        count = bytes.remaining();
+        if (count > 0) {
+          take(bytes);
+        }
+      }
+    } catch (IOException | RuntimeException | Error e) {
+      channel.pipeline().fireExceptionCaught(e);
+    }
+    return true;
+  }
+
+  private void take(ByteBuffer bytes) {
+    int count = bytes.remaining();
+    totals.receivedBytes().add(count);
     unanswered = false;
     answerOwed = true;
     unansweredSweeps = 0;
     sweepsSinceRead = 0;
     if (channel.isOpen()) {
-      int count = bytes.readableBytes();
       poller.read(count);
       reader.feed(bytes);
       owner.readEnded(count);

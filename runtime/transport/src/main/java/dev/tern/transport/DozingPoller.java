@@ -12,6 +12,7 @@ import io.netty.channel.unix.FileDescriptor;
 import io.netty.channel.unix.UnixChannel;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -50,6 +51,7 @@ final class DozingPoller extends ForwardingPoller {
   /** How many were left when the closed ones were last forgotten. */
   private int openSockets;
 
+  private PlainSocket.@Nullable Passage passage;
   private long readBytes;
   private long alertUntilNanos = System.nanoTime();
   private boolean dozing;
@@ -69,14 +71,32 @@ final class DozingPoller extends ForwardingPoller {
 
   /** Has this channel read even during a doze. */
   void wakeFor(Channel channel) {
-    if (channel instanceof UnixChannel unix
-        && channel.isOpen()
-        && sockets.get(unix.fd().intValue()) instanceof KnownSocket socket) {
+    if (socketOf(channel) instanceof KnownSocket socket) {
       socket.urgent = true;
       socket.joinUrgentSet();
       // At once, for the number may soon be another socket's.
       channel.closeFuture().addListener(_ -> socket.leaveUrgentSet());
     }
+  }
+
+  /** See {@link ReadShortcut#reader}. */
+  void readFirst(Channel channel, BooleanSupplier reader) {
+    if (socketOf(channel) instanceof KnownSocket socket) {
+      socket.channel.reader = reader;
+    }
+  }
+
+  private @Nullable KnownSocket socketOf(Channel channel) {
+    return channel instanceof UnixChannel unix && channel.isOpen()
+        ? sockets.get(unix.fd().intValue())
+        : null;
+  }
+
+  PlainSocket.Passage passage() {
+    if (passage == null) {
+      passage = new PlainSocket.Passage();
+    }
+    return passage;
   }
 
   /** No doze is prolonged, so all sockets are read between any two. */
@@ -133,12 +153,13 @@ final class DozingPoller extends ForwardingPoller {
       return super.register(handle);
     }
     int fd = it.fd().intValue();
-    IoRegistration registration = super.register(handle);
+    ReadShortcut channel = new ReadShortcut(it);
+    IoRegistration registration = super.register(channel);
     if (sockets.size() > 2 * openSockets) {
       sockets.values().removeIf(known -> !known.inFullSet.isValid());
       openSockets = sockets.size();
     }
-    sockets.put(fd, new KnownSocket(it, registration));
+    sockets.put(fd, new KnownSocket(channel, registration));
     return registration;
   }
 
@@ -208,12 +229,12 @@ final class DozingPoller extends ForwardingPoller {
 
   /** A socket of the full set, as the urgent set sees it. */
   private final class KnownSocket implements EpollIoHandle {
-    private final EpollIoHandle channel;
+    private final ReadShortcut channel;
     private final IoRegistration inFullSet;
     private @Nullable IoRegistration inUrgentSet;
     boolean urgent;
 
-    KnownSocket(EpollIoHandle channel, IoRegistration inFullSet) {
+    KnownSocket(ReadShortcut channel, IoRegistration inFullSet) {
       this.channel = channel;
       this.inFullSet = inFullSet;
     }

@@ -7,7 +7,7 @@ import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
 import dev.tern.core.port.CutNumber;
 import dev.tern.core.port.Protocol;
-import io.netty.buffer.ByteBuf;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.function.BiConsumer;
 import java.util.zip.CRC32C;
@@ -36,13 +36,13 @@ final class FrameReader {
   }
 
   /** Takes more of the stream and delivers each frame that it completes, or throws Malformed. */
-  void feed(ByteBuf bytes) {
-    int more = bytes.readableBytes();
+  void feed(ByteBuffer bytes) {
+    int more = bytes.remaining();
     if (more > buffer.length - size) {
       int doubled = Math.min(2 * buffer.length, largestFrameBytes + HEADER_BYTES);
       buffer = Arrays.copyOf(buffer, Math.max(size + more, doubled));
     }
-    bytes.readBytes(buffer, size, more);
+    bytes.get(buffer, size, more);
     size += more;
     int used = deliver(buffer, size);
     if (used == 0 || size == 0) {

@@ -19,9 +19,9 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 /** The kind of socket in use, and the one place where a new channel is set up. */
 final class Sockets {
   /** With {@link #READS_PER_TURN}, caps one connection's share of a turn. */
-  private static final int READ_BYTES = SpareBuffer.BYTES;
+  static final int READ_BYTES = SpareBuffer.BYTES;
 
-  private static final int READS_PER_TURN = 4;
+  static final int READS_PER_TURN = 4;
   private static final int STRANGER_READ_BYTES = 2048;
 
   private final boolean epoll;

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
 import dev.tern.core.port.CutNumber;
-import io.netty.buffer.Unpooled;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.CRC32C;
@@ -37,7 +37,7 @@ class FrameReaderTest {
   }
 
   private void assertMalformed(byte[] stream, String problem) {
-    assertThatThrownBy(() -> reader().feed(Unpooled.wrappedBuffer(stream)))
+    assertThatThrownBy(() -> reader().feed(ByteBuffer.wrap(stream)))
         .isInstanceOf(Malformed.class)
         .hasMessageContaining(problem);
   }
@@ -50,7 +50,7 @@ class FrameReaderTest {
       heard.clear();
       FrameReader reader = reader();
       for (int at = 0; at < stream.length; at += piece) {
-        reader.feed(Unpooled.wrappedBuffer(stream, at, Math.min(piece, stream.length - at)));
+        reader.feed(ByteBuffer.wrap(stream, at, Math.min(piece, stream.length - at)));
       }
       assertThat(heard).containsExactly(texts);
     }
@@ -62,7 +62,7 @@ class FrameReaderTest {
       byte[] stream = framed("one", "two");
       stream[bit / 8] ^= (byte) (1 << (bit % 8));
       try {
-        reader().feed(Unpooled.wrappedBuffer(stream));
+        reader().feed(ByteBuffer.wrap(stream));
       } catch (Malformed expected) {
         // The other right outcome is to wait for the rest of a frame that now seems longer.
       }
@@ -84,7 +84,7 @@ class FrameReaderTest {
     List<FrameReader> waiting = new ArrayList<>();
     for (int i = 0; i < 10_000; i++) { // 640 GiB, if the claims were believed
       waiting.add(reader());
-      waiting.getLast().feed(Unpooled.wrappedBuffer(claim));
+      waiting.getLast().feed(ByteBuffer.wrap(claim));
     }
     assertThat(heard).isEmpty();
   }
@@ -101,8 +101,8 @@ class FrameReaderTest {
             FrameWriter.LARGEST_FRAME_BYTES,
             cut,
             (_, in) -> heard.add(in.readString() + " " + cut.get()))
-        .feed(Unpooled.wrappedBuffer(writer.seal().toBytes()));
-    reader().feed(Unpooled.wrappedBuffer(framed("from a node that has heard of none")));
+        .feed(ByteBuffer.wrap(writer.seal().toBytes()));
+    reader().feed(ByteBuffer.wrap(framed("from a node that has heard of none")));
 
     assertThat(heard).contains("after " + sender.get());
     assertThat(cut.get()).isEqualTo(sender.get());

@@ -187,6 +187,30 @@ class TransportTest {
     assertThat(client.disconnects).isEmpty();
   }
 
+  /** A connection that has been read from goes past Netty, until its socket is full. */
+  @Test
+  void writesThatTheSocketTakesOnlyInPartStayWholeAndInOrder() throws Exception {
+    Party server = server(EAST);
+    Party client = client(EAST);
+    client.send(server.endpoint.address(), "ping");
+    assertThat(client.next()).isEqualTo("pong");
+    CompletableFuture<Void> sent = new CompletableFuture<>();
+    server.endpoint.execute(sent::join);
+    List<String> texts = IntStream.range(0, 100).mapToObj(it -> it + "x".repeat(100_001)).toList();
+
+    for (String text : texts) {
+      client.send(server.endpoint.address(), text);
+      CompletableFuture<Void> flushed = new CompletableFuture<>();
+      client.endpoint.scheduleMs(1, () -> flushed.complete(null));
+      flushed.join();
+    }
+    sent.complete(null);
+
+    for (String text : texts) {
+      assertThat(server.next()).isEqualTo(text);
+    }
+  }
+
   @Test
   void aFailingReceiverOrTaskDisturbsNothingElse() throws Exception {
     Party server = server(EAST);

@@ -9,6 +9,7 @@ import dev.tern.api.spi.Output;
 import dev.tern.core.port.CutNumber;
 import dev.tern.fuzz.Decoding;
 import io.netty.buffer.Unpooled;
+import java.nio.ByteBuffer;
 import java.util.function.Function;
 import java.util.zip.CRC32C;
 
@@ -51,7 +52,7 @@ final class StreamFuzzTest {
             (protocol, in) -> heard.append(protocol).append(in.remaining()));
     try {
       for (int at = 0; at < stream.length; at += pieceBytes) {
-        reader.feed(Unpooled.wrappedBuffer(stream, at, Math.min(pieceBytes, stream.length - at)));
+        reader.feed(ByteBuffer.wrap(stream, at, Math.min(pieceBytes, stream.length - at)));
       }
     } catch (Malformed e) {
       heard.append(e.getMessage());
