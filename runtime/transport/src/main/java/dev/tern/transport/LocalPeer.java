@@ -28,6 +28,16 @@ final class LocalPeer extends PackingPeer {
     }
   }
 
+  /** A message to this very loop wakes nobody, so it gains nothing by waiting. */
+  @Override
+  void arrangeLeisurelyFlush() {
+    if (targetId == endpoint.id()) {
+      arrangeFlush();
+    } else {
+      super.arrangeLeisurelyFlush();
+    }
+  }
+
   @Override
   long roomBytes() {
     return endpoint.transport().settings().queueBytes() - undeliveredBytes.get();

@@ -1,8 +1,10 @@
 package dev.tern.transport;
 
 import dev.tern.core.port.CutNumber;
+import dev.tern.core.port.Loop;
 import dev.tern.core.port.Message;
 import dev.tern.core.port.Peer;
+import org.jspecify.annotations.Nullable;
 
 /** A peer that gathers the messages of a turn, to pass them on together. */
 abstract sealed class PackingPeer implements Peer
@@ -16,6 +18,7 @@ abstract sealed class PackingPeer implements Peer
   private final CutNumber cut;
   private boolean flushDue;
   private boolean leisurelyFlushDue;
+  private Loop.@Nullable Timer leisure;
 
   PackingPeer(Endpoint endpoint, boolean far) {
     this(endpoint, far, endpoint.cutNumber());
@@ -44,12 +47,12 @@ abstract sealed class PackingPeer implements Peer
     if (flushDue) {
       return true;
     }
-    if (!far || !message.patient() || frames.size() > MOST_PATIENT_BYTES) {
+    if (!message.patient() || frames.size() > MOST_PATIENT_BYTES) {
       flushDue = true;
       arrangeFlush();
     } else if (!leisurelyFlushDue) {
       leisurelyFlushDue = true;
-      endpoint.sendAtLeisure(this);
+      arrangeLeisurelyFlush();
     }
     return true;
   }
@@ -61,6 +64,10 @@ abstract sealed class PackingPeer implements Peer
   final void flush() {
     flushDue = false;
     leisurelyFlushDue = false;
+    if (leisure != null) {
+      leisure.cancel();
+      leisure = null;
+    }
     if (frames.size() > 0) {
       passOn();
     }
@@ -68,6 +75,15 @@ abstract sealed class PackingPeer implements Peer
 
   void arrangeFlush() {
     endpoint.sendAfterTurn(this, far);
+  }
+
+  /** Within a region the next message is seldom far off, and takes the patient ones along. */
+  void arrangeLeisurelyFlush() {
+    if (far) {
+      endpoint.sendAtLeisure(this);
+    } else {
+      leisure = endpoint.schedule(TimerSlack.LOOSE_FROM_NANOS, this::arrangeFlush);
+    }
   }
 
   /** How much may wait in {@link #frames}; 0 if the peer is down or backed up. */

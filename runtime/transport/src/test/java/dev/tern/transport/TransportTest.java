@@ -121,6 +121,43 @@ class TransportTest {
   }
 
   @Test
+  void aPatientMessageLeavesWithTheNextOrElseByItself() throws Exception {
+    Party server = server(EAST);
+    Party client = client(EAST);
+    client.reach(server.endpoint.address());
+    Peer peer = client.endpoint.peer(server.endpoint.address());
+    long before = writes(client, "east");
+
+    client.endpoint.execute(
+        () -> {
+          peer.send(new PatientNote("first"));
+          client.endpoint.schedule(1_000_000, () -> peer.send(new Note("second")));
+        });
+
+    assertThat(List.of(server.next(), server.next())).containsExactly("first", "second");
+    assertThat(writes(client, "east")).isEqualTo(before + 1);
+    client.endpoint.execute(() -> peer.send(new PatientNote("alone")));
+    assertThat(server.next()).isEqualTo("alone");
+  }
+
+  private record PatientNote(String text) implements Message {
+    @Override
+    public Protocol protocol() {
+      return Protocol.CALL;
+    }
+
+    @Override
+    public void write(Output out) {
+      out.writeString(text);
+    }
+
+    @Override
+    public boolean patient() {
+      return true;
+    }
+  }
+
+  @Test
   void aLingeringEndpointJoinsSeveralTurnsInOneWrite() throws Exception {
     Party server = server(EAST);
     transports.add(Transport.client(EAST));

@@ -116,6 +116,12 @@ public sealed interface StoreMessage extends Message {
       out.writeByte(TAG).writeVarLong(group).writeVarLong(id);
       out.writeByte(action.ordinal()).writeBytes(body);
     }
+
+    /** It is answered only once another region has, so it can leave with the next commit. */
+    @Override
+    public boolean patient() {
+      return action == Action.SHIPPING_PROGRESS;
+    }
   }
 
   /** Answers a {@link Request}. */
