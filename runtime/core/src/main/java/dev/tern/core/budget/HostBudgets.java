@@ -41,7 +41,7 @@ import dev.tern.core.Check;
  *     are dropped, as in a cut. It alone does not yield to the others: it is mostly pushes, which
  *     their sequencers count too, and must keep and repeat if they are dropped.
  * @param ownTails and {@code neighboursTails} bound the unsaved ends of journals; beyond them
- *     tentative answers wait for the store
+ *     tentative answers wait for the store. The second also has the batches that a witness holds.
  * @param shownStates bounds the states that were shown before they were saved
  */
 public record HostBudgets(

@@ -100,7 +100,9 @@ public final class Host implements ShardHost {
     RegionLinks links = new RegionLinks(loop, cluster, standby.gate(), this::receiveOwn);
     PendingWork chores =
         new PendingWork(loop, () -> links.sent() + stats.count(HostStats.Event.ACTOR_LOADED));
-    marks = new CommitMarkGossip(loop, network, cluster, standby.gate(), store);
+    marks =
+        new CommitMarkGossip(
+            loop, network, cluster, standby.gate(), store, budgets.neighboursTails());
     quarantine = new Quarantine(loop, network, cluster, catalog, stats);
     context =
         new HostContext(

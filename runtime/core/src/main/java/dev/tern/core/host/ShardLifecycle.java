@@ -175,7 +175,7 @@ final class ShardLifecycle {
     fencing = true;
     long used = assignment;
     context
-        .store()
+        .marks()
         .fence(
             number,
             used,

@@ -91,11 +91,23 @@ public record ShardEnvelope(int from, int to, int shard, CommitStamp postmark, S
       case Marks it -> out.writeByte(60).writeList(it.notes(), CommitMarkMessage::write);
       case ShardMessage.HoldMarks it ->
           out.writeByte(61)
-              .writeVarLong(it.round())
-              .writeVarLong(it.witness())
-              .writeBytes(it.marks());
+              .writeVarLong(it.ticket())
+              .writeBytes(it.marks())
+              .writeBytes(it.needs())
+              .writeBytes(it.batches());
       case ShardMessage.MarksHeld it ->
-          out.writeByte(62).writeVarLong(it.round()).writeVarLong(it.witness());
+          out.writeByte(62).writeVarLong(it.ticket()).writeBoolean(it.all());
+      case ShardMessage.AskBatches it ->
+          out.writeByte(63)
+              .writeLong(it.ticket())
+              .writeVarLong(it.witness())
+              .writeVarLong(it.shard());
+      case ShardMessage.Batches it ->
+          out.writeByte(64)
+              .writeLong(it.ticket())
+              .writeVarLong(it.witness())
+              .writeBytes(it.needs())
+              .writeBytes(it.batches());
       case Release it -> {
         it.id().write(begin(47, it, out));
         out.writeBoolean(it.atCopy()).writeVarLong(it.hopsLeft());
@@ -262,8 +274,13 @@ public record ShardEnvelope(int from, int to, int shard, CommitStamp postmark, S
               AnswerCodec.read(in),
               in.readBoolean() ? UpdateReceipt.read(in) : null);
       case 60 -> new Marks(in.readList(CommitMarkMessage::read));
-      case 61 -> new ShardMessage.HoldMarks(in.readVarLong(), in.readVarInt(), in.readBytes());
-      case 62 -> new ShardMessage.MarksHeld(in.readVarLong(), in.readVarInt());
+      case 61 ->
+          new ShardMessage.HoldMarks(
+              in.readVarLong(), in.readBytes(), in.readBytes(), in.readBytes());
+      case 62 -> new ShardMessage.MarksHeld(in.readVarLong(), in.readBoolean());
+      case 63 -> new ShardMessage.AskBatches(in.readLong(), in.readVarInt(), in.readVarInt());
+      case 64 ->
+          new ShardMessage.Batches(in.readLong(), in.readVarInt(), in.readBytes(), in.readBytes());
       case 47 ->
           new Release(
               ActorId.read(in),

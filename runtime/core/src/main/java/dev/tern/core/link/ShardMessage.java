@@ -83,15 +83,31 @@ public sealed interface ShardMessage {
   record Marks(List<CommitMarkMessage> notes) implements AboutMarks {}
 
   /**
-   * Gives a witness in the sender's region the marks of a commit that waits for it.
+   * Gives a witness in the sender's region what a commit waits for.
+   *
+   * @param marks of batches that the store has, each after the number of its shard
+   * @param needs the vector that the commit bears, if there are batches
+   * @param batches that the store may not have yet
+   */
+  record HoldMarks(long ticket, byte[] marks, byte[] needs, byte[] batches) implements AboutMarks {}
+
+  /**
+   * The answer to {@link HoldMarks}.
+   *
+   * @param all false if it could not give a store every batch, for want of room or of an earlier
+   *     one
+   */
+  record MarksHeld(long ticket, boolean all) implements AboutMarks {}
+
+  /**
+   * Asks a witness, after a cold start, for the batches that it holds of a shard.
    *
    * @param witness the sender's number for the receiver
-   * @param marks each after the number of its shard
    */
-  record HoldMarks(long round, int witness, byte[] marks) implements AboutMarks {}
+  record AskBatches(long ticket, int witness, int shard) implements AboutMarks {}
 
-  /** The answer to {@link HoldMarks}. */
-  record MarksHeld(long round, int witness) implements AboutMarks {}
+  /** The answer to {@link AskBatches}. */
+  record Batches(long ticket, int witness, byte[] needs, byte[] batches) implements AboutMarks {}
 
   /** Stops of letters, from one region's keeper of bans to another's. Not acknowledged. */
   record Offences(byte[] packed) implements ShardMessage {}

@@ -293,6 +293,9 @@ public final class CommitPipeline {
     if (flight.writes) {
       host.stats().add(HostStats.Event.COMMIT);
       host.stats().add(HostStats.Event.COMMIT_BYTES, flight.commit.bytes().length);
+      if (!flight.resent) {
+        flight.ticket = host.marks().tellLeaving(group, flight.commit);
+      }
       host.store()
           .commit(
               group,
@@ -314,7 +317,8 @@ public final class CommitPipeline {
         flight.stale = ok.value();
         resendMs = FIRST_RESEND_MS;
         flight.witnesses =
-            WitnessWait.begin(host, group, flight.shards, flight.written, ok.value());
+            WitnessWait.begin(
+                host, group, flight.shards, flight.written, ok.value(), flight.ticket);
         advance();
       }
       case Result.Failed<int[]> refusal when refusal.forGood() -> abandon(flight, refusal.reason());
@@ -440,6 +444,7 @@ public final class CommitPipeline {
     boolean resent;
     boolean sentFirst;
     int @Nullable [] stale;
+    long ticket = WitnessWait.NO_TICKET;
     WitnessWait witnesses = WitnessWait.NONE;
 
     Flight(Commit commit, boolean writes, List<Shard> shards, OutputGate gate) {

@@ -194,7 +194,9 @@ final class ReadGate {
   private void checked(Pending check, List<Shard> checked, Result<int[]> result) {
     check.result = result;
     if (result instanceof Result.Ok<int[]>(int[] stale)) {
-      check.witnesses = WitnessWait.begin(host, group, checked, new long[checked.size()], stale);
+      check.witnesses =
+          WitnessWait.begin(
+              host, group, checked, new long[checked.size()], stale, WitnessWait.NO_TICKET);
     }
     witnessed();
   }

@@ -84,8 +84,10 @@ public interface ShardWitnesses {
    */
   CommitMark unwitnessed(long sequence);
 
-  /** Says that one holds it. */
+  /** Says that one holds it, or its batch. */
   void witnessed(CommitMark mark);
+
+  boolean isWitnessed(CommitMark mark);
 
   /** Until then the shard has shown nothing, and would not hear their answers. */
   boolean consulted();

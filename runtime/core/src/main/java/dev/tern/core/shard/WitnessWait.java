@@ -11,18 +11,21 @@ import java.util.List;
 public interface WitnessWait {
   WitnessWait NONE = () -> true;
 
+  long NO_TICKET = 0;
+
   boolean over();
 
   /**
    * Begins the wait for shards of one store group.
    *
    * @param written the number of each shard's batch, or 0 if it wrote nothing
+   * @param ticket from {@link MarkExchange#tellLeaving}
    */
   static WitnessWait begin(
-      HostContext host, int group, List<Shard> shards, long[] written, int[] stale) {
+      HostContext host, int group, List<Shard> shards, long[] written, int[] stale, long ticket) {
     return host.store().mayFailOverToALateCopy()
         ? new SavedMarksWait(shards, written, stale)
-        : host.marks().tellStored(group, shards, written, stale);
+        : host.marks().tellStored(group, shards, written, stale, ticket);
   }
 
   /** Whether a shard is still open, and was not among those that the store found stale. */

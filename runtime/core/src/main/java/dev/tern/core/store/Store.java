@@ -28,6 +28,13 @@ public interface Store {
   /** In place of a cold start's id, from a store that cannot tell when it may have gone back. */
   long NO_COLD_START = 0;
 
+  /**
+   * A cold start adds this to the sequence that each epoch has reached. Until the next fence, the
+   * epoch takes only the batches that are numbered on from there, and answers only reads at that
+   * very mark.
+   */
+  long ENDED = 1L << 62;
+
   /** The reason for which a commit fails if one of its batches comes too early. */
   String TOO_EARLY = "a batch came before its turn, or the store has lost earlier ones";
 
@@ -82,6 +89,11 @@ public interface Store {
     return false;
   }
 
+  /** Whether it carries out {@link #fenceUnlessEnded}, and takes batches as {@link #ENDED} says. */
+  default boolean takesLateBatches() {
+    return false;
+  }
+
   /**
    * Whether a failover that Tern has no part in may put a copy in its place which lacks the latest
    * commits. A commit then counts only once its marks are on the nodes' own disks.
@@ -121,6 +133,15 @@ public interface Store {
    * assignment has fenced it. No epoch is granted twice, and the first is 1.
    */
   void fence(int shard, long assignment, Consumer<Result<Fence>> done);
+
+  /**
+   * As {@link #fence}, unless a cold start has ended the shard's last epoch. Nothing is changed
+   * then, and {@code ended} is told where that epoch stands, in place of {@code done}.
+   */
+  default void fenceUnlessEnded(
+      int shard, long assignment, Consumer<Mark> ended, Consumer<Result<Fence>> done) {
+    fence(shard, assignment, done);
+  }
 
   /**
    * As a {@link #fence} before the first assignment, to an epoch above this one. That lets a new

@@ -8,6 +8,7 @@ import dev.tern.core.shard.StoreKeys;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which batches a shard's store holds: each batch stores its own mark, and the first of an epoch
@@ -25,6 +26,7 @@ final class CommitHistory {
 
   private final ArrayDeque<CommitMark> unconfirmed = new ArrayDeque<>(0);
   private CommitMark committed = CommitMark.NONE;
+  private long confirmedSequence;
   private boolean begun;
 
   CommitHistory(Shard shard, long run) {
@@ -41,6 +43,10 @@ final class CommitHistory {
     earlier.add(committed);
   }
 
+  Shard shard() {
+    return shard;
+  }
+
   CommitMark committed() {
     return committed;
   }
@@ -52,6 +58,20 @@ final class CommitHistory {
       latest = mark.sequence() <= sequence ? mark : latest;
     }
     return latest;
+  }
+
+  /**
+   * The mark that an unconfirmed batch follows, or null unless it can be a {@link LateBatch}. It
+   * needs a mark of its own, and a confirmed one of its run, since a store may have lost its very
+   * epoch. Nor may it follow a batch in flight that has no mark, which no witness is given.
+   */
+  @Nullable CommitMark before(long sequence) {
+    CommitMark mark = new CommitMark(shard.epoch(), run, sequence);
+    if (!committed.sameRun(mark) || !unconfirmed.contains(mark)) {
+      return null;
+    }
+    CommitMark previous = through(sequence - 1);
+    return Math.max(previous.sequence(), confirmedSequence) == sequence - 1 ? previous : null;
   }
 
   long lastEarlierEpoch() {
@@ -88,6 +108,7 @@ final class CommitHistory {
   /** Returns whether {@link #committed} has moved on. */
   boolean confirmed(long sequence) {
     CommitMark before = committed;
+    confirmedSequence = sequence;
     while (!unconfirmed.isEmpty() && unconfirmed.element().sequence() <= sequence) {
       committed = unconfirmed.remove();
     }

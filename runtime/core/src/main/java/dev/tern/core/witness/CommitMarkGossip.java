@@ -1,6 +1,7 @@
 package dev.tern.core.witness;
 
 import dev.tern.core.Limits;
+import dev.tern.core.budget.ByteBudget;
 import dev.tern.core.cluster.Cluster;
 import dev.tern.core.cluster.LocalWitness;
 import dev.tern.core.directory.Topology;
@@ -11,11 +12,13 @@ import dev.tern.core.link.ShardMessage;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Network;
 import dev.tern.core.port.Peer;
+import dev.tern.core.port.Result;
 import dev.tern.core.shard.MarkExchange;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.ShardWitnesses;
 import dev.tern.core.shard.WitnessWait;
 import dev.tern.core.standby.StandbyGate;
+import dev.tern.core.store.Commit;
 import dev.tern.core.store.Store;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -56,7 +59,9 @@ public final class CommitMarkGossip implements MarkExchange {
 
   private final LatestCommitMarks remembered;
   private final SettledRounds settled;
+  private final HeldBatches batches;
   private final StoredMarkRounds stored;
+  private final LateBatchReplays replays;
 
   /** For each store group. */
   private List<List<LocalWitness>> neighbours = List.of();
@@ -70,13 +75,18 @@ public final class CommitMarkGossip implements MarkExchange {
   private boolean roundScheduled;
 
   public CommitMarkGossip(
-      Loop loop, Network network, Cluster cluster, StandbyGate gate, Store store) {
+      Loop loop,
+      Network network,
+      Cluster cluster,
+      StandbyGate gate,
+      Store store,
+      ByteBudget forBatches) {
     this.gate = gate;
     this.loop = loop;
     this.network = network;
     this.cluster = cluster;
     this.store = store;
-    this.stored = new StoredMarkRounds(loop, store, this);
+
     this.remembered = new LatestCommitMarks(loop, cluster);
     this.settled =
         new SettledRounds(
@@ -85,6 +95,9 @@ public final class CommitMarkGossip implements MarkExchange {
             ifOpen(RollbackDetector::takeTurn),
             ifOpen(RollbackDetector::saveMarks));
     this.lastRun = loop.random().nextLong() | 1;
+    this.batches = new HeldBatches(forBatches);
+    this.stored = new StoredMarkRounds(loop, store, this, batches);
+    this.replays = new LateBatchReplays(loop, store, this, batches);
     cluster.onChange(this::clusterChanged);
   }
 
@@ -99,8 +112,19 @@ public final class CommitMarkGossip implements MarkExchange {
   }
 
   @Override
-  public WitnessWait tellStored(int group, List<Shard> passed, long[] written, int[] stale) {
-    return stored.begin(group, passed, written, stale);
+  public void fence(int shard, long assignment, Consumer<Result<Store.Fence>> done) {
+    replays.fence(shard, assignment, done);
+  }
+
+  @Override
+  public long tellLeaving(int group, Commit commit) {
+    return stored.sendAhead(group, commit);
+  }
+
+  @Override
+  public WitnessWait tellStored(
+      int group, List<Shard> passed, long[] written, int[] stale, long ticket) {
+    return stored.begin(group, passed, written, stale, ticket);
   }
 
   @Override
@@ -109,6 +133,8 @@ public final class CommitMarkGossip implements MarkExchange {
       case ShardMessage.Marks it -> receive(from, region, it.notes());
       case ShardMessage.HoldMarks it -> from.send(withinRegion(stored.hold(it)));
       case ShardMessage.MarksHeld it -> stored.heard(it);
+      case ShardMessage.AskBatches it -> from.send(withinRegion(batches.answer(it)));
+      case ShardMessage.Batches it -> replays.heard(it);
     }
   }
 
@@ -134,6 +160,7 @@ public final class CommitMarkGossip implements MarkExchange {
     CommitMark held = remembered(note.shard());
     if (note.mayReplace(held)) {
       remember(note.shard(), note.sender().committed());
+      batches.fenced(note.shard(), note.sender().epoch());
       if (note.trusted()) {
         cluster.storeTrust().holdsMarkOf(note.shard());
       }
@@ -185,6 +212,12 @@ public final class CommitMarkGossip implements MarkExchange {
 
   void remember(int shard, CommitMark mark) {
     remembered.add(shard, mark);
+    batches.stored(shard, mark);
+  }
+
+  /** Null unless the shard is open in that epoch, and may confirm. */
+  @Nullable CommitHistory trustedHistory(int shard, long epoch) {
+    return shards[shard] instanceof RollbackDetector it ? it.trustedHistory(epoch) : null;
   }
 
   /** Whether a shard that is being opened has an epoch which only an old store could grant. */
@@ -292,7 +325,7 @@ public final class CommitMarkGossip implements MarkExchange {
     queue(new Destination(cluster.region(), network.peer(host.address())), note);
   }
 
-  void send(LocalWitness host, ShardMessage.HoldMarks marks) {
+  void send(LocalWitness host, ShardMessage.AboutMarks marks) {
     network.peer(host.address()).send(withinRegion(marks));
   }
 
@@ -351,7 +384,7 @@ public final class CommitMarkGossip implements MarkExchange {
       Arrays.stream(shards).filter(Objects::nonNull).forEach(RollbackDetector::unsettle);
       unfinished.set(0, shards.length);
       loop.execute(this::round);
-      stored.regroup();
+      stored.regroup(near.stream().flatMap(List::stream).toList());
     }
   }
 }

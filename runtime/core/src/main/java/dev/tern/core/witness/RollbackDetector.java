@@ -278,6 +278,15 @@ final class RollbackDetector implements ShardWitnesses {
   }
 
   @Override
+  public boolean isWitnessed(CommitMark mark) {
+    return !mark.isAfter(heldApart);
+  }
+
+  @Nullable CommitHistory trustedHistory(long epoch) {
+    return trusted && !contradicted && epoch == shard.epoch() ? history : null;
+  }
+
+  @Override
   public boolean consulted() {
     return consulted;
   }

@@ -10,59 +10,108 @@ import dev.tern.core.link.ShardMessage;
 import dev.tern.core.port.Loop;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.WitnessWait;
+import dev.tern.core.store.Commit;
+import dev.tern.core.store.LogVector;
+import dev.tern.core.store.Shipping;
 import dev.tern.core.store.Store;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds back a commit of Tern's own store until a witness has its marks in memory. Only one on
+ * Holds back a commit of Tern's own store until a witness could tell or mend its loss. Only one on
  * another node, with no replica of the group, will do: a disk goes back while its node is stopped,
  * and the host may die as it answers. If there is no such witness, nothing waits.
  *
- * <p>A round begins only when the store has the commit. A witness that was told sooner could not
- * tell a store that has lost it from one that it never reached. journal/witnessed-commits.md has
- * the argument and the cost.
+ * <p>A witness is sent a commit's {@link LateBatch}es as it leaves, and has usually answered before
+ * the store has. Whatever it does not then hold, it is told the marks of. That can be done only
+ * once the store has the commit: from marks alone it could not tell a store that has lost one from
+ * a store that it never reached. journal/witnessed-commits.md has the argument and the cost.
  */
 final class StoredMarkRounds {
   private static final long REPEAT_NANOS = 100_000_000;
 
-  /** The others are told once the first has taken twice the usual time, and this much more. */
-  private static final long SLACK_NANOS = 1_000_000;
+  /** With one message in so many the others are sent an empty one, to see how quick they are. */
+  private static final int PROBE_ONE_IN = 31;
 
-  /** One round in so many tells them all at once, to see which is the quickest now. */
-  private static final int RACE_ONE_IN = 31;
+  /** A larger commit takes longer to send twice than a round trip does. */
+  private static final int MOST_SENT_AHEAD_BYTES = 256 << 10;
+
+  private static final int MOST_UNANSWERED = 1024;
+  private static final byte[] NOTHING = {};
 
   private record Told(Shard shard, CommitMark mark) {}
+
+  private record Sent(LocalWitness to, long atNanos, List<Told> marks) {}
 
   private final Loop loop;
   private final Store store;
   private final CommitMarkGossip exchange;
-  private final Map<Long, Round> open = new LinkedHashMap<>();
-
-  /** For each group, the witness that ended its last round. */
-  private final Map<Integer, LocalWitness> quickest = new HashMap<>();
+  private final HeldBatches held;
+  private final WitnessSpeeds speeds = new WitnessSpeeds();
+  private final SequencedMap<Long, Sent> unanswered = new LinkedHashMap<>();
+  private final List<Round> open = new ArrayList<>();
 
   /** Forgotten now and then, since the store does not say when a replica moves. */
   private final Map<Integer, List<LocalWitness>> apart = new HashMap<>();
 
   private long apartAtNanos;
-  private long lastRound;
-  private long usualNanos = SLACK_NANOS;
+  private long lastTicket;
+  private long toldFirst;
 
-  StoredMarkRounds(Loop loop, Store store, CommitMarkGossip exchange) {
+  StoredMarkRounds(Loop loop, Store store, CommitMarkGossip exchange, HeldBatches held) {
     this.loop = loop;
     this.store = store;
     this.exchange = exchange;
+    this.held = held;
     this.apartAtNanos = loop.nanos();
+    // An answer that was meant for an earlier run of this host must match no ticket.
+    this.lastTicket = exchange.nextRun() >>> 24;
   }
 
-  WitnessWait begin(int group, List<Shard> shards, long[] written, int[] stale) {
-    List<LocalWitness> witnesses = apart(group);
-    if (witnesses.isEmpty()) {
+  /** See {@link dev.tern.core.shard.MarkExchange#tellLeaving}. */
+  long sendAhead(int group, Commit commit) {
+    if (!store.takesLateBatches()
+        || commit.bytes().length > MOST_SENT_AHEAD_BYTES
+        || apart(group).isEmpty()) {
+      return WitnessWait.NO_TICKET;
+    }
+    List<Told> marks = new ArrayList<>();
+    Output stored = new Output();
+    Output batches = new Output(commit.bytes().length + 64);
+    for (Input in = new Input(commit.bytes()); in.remaining() > 0; ) {
+      int number = in.readVarInt();
+      long epoch = in.readVarLong();
+      long sequence = in.readVarLong();
+      Input writes = in.readSlice();
+      if (exchange.trustedHistory(number, epoch) instanceof CommitHistory history
+          && history.before(sequence) instanceof CommitMark previous) {
+        CommitMark mark = history.through(sequence);
+        marks.add(new Told(history.shard(), mark));
+        history.committed().write(stored.writeVarLong(number));
+        LateBatch.write(batches, number, mark, previous.sequence(), writes);
+      }
+    }
+    if (marks.isEmpty()) {
+      return WitnessWait.NO_TICKET;
+    }
+    LogVector needs = store.shipping() instanceof Shipping it ? it.seen() : LogVector.NONE;
+    return send(
+        first(group),
+        marks,
+        stored.toBytes(),
+        needs.write(new Output(32)).toBytes(),
+        batches.toBytes());
+  }
+
+  /** Begins the wait for what the store has passed, and no witness yet holds. */
+  WitnessWait begin(int group, List<Shard> shards, long[] written, int[] stale, long ticket) {
+    if (apart(group).isEmpty()) {
       return WitnessWait.NONE;
     }
     List<Told> marks = new ArrayList<>(0);
@@ -79,44 +128,83 @@ final class StoredMarkRounds {
     if (marks.isEmpty()) {
       return WitnessWait.NONE;
     }
-    Round round = new Round(++lastRound, group, marks);
-    open.put(round.number, round);
-    if (round.number % RACE_ONE_IN > 0
-        && quickest.get(group) instanceof LocalWitness first
-        && witnesses.contains(first)) {
-      round.tell(List.of(first), 2 * usualNanos + SLACK_NANOS);
+    Round round = new Round(group, marks);
+    open.add(round);
+    if (unanswered.get(ticket) instanceof Sent ahead
+        && Set.copyOf(ahead.marks()).containsAll(marks)) {
+      round.await(ticket, ahead);
     } else {
-      round.tell(witnesses, REPEAT_NANOS);
+      round.tellFirst();
     }
     return round;
   }
 
-  /** Takes another host's marks, and returns the answer. */
+  /** Takes another host's marks and batches, and returns the answer. */
   ShardMessage.MarksHeld hold(ShardMessage.HoldMarks request) {
     for (Input in = new Input(request.marks()); in.remaining() > 0; ) {
-      int shard = in.readVarInt();
-      if (shard >= Limits.SHARDS) {
-        throw new Malformed("there is no shard " + shard);
-      }
-      exchange.remember(shard, CommitMark.read(in));
+      exchange.remember(readShard(in), CommitMark.read(in));
     }
-    return new ShardMessage.MarksHeld(request.round(), request.witness());
+    boolean all = true;
+    for (Input in = new Input(request.batches()); in.remaining() > 0; ) {
+      LateBatch batch = LateBatch.read(in);
+      all &= held.hold(batch, request.needs(), exchange.remembered(batch.shard()));
+    }
+    return new ShardMessage.MarksHeld(request.ticket(), all);
+  }
+
+  static int readShard(Input in) {
+    return checkShard(in.readVarInt());
+  }
+
+  static int checkShard(int shard) {
+    if (shard >= Limits.SHARDS) {
+      throw new Malformed("there is no shard " + shard);
+    }
+    return shard;
   }
 
   void heard(ShardMessage.MarksHeld answer) {
-    if (open.get(answer.round()) instanceof Round round && answer.witness() < round.told.size()) {
-      quickest.put(round.group, round.told.get(answer.witness()));
-      // One long wait must not delay the next rounds' second tries.
-      long tookNanos = Math.min(loop.nanos() - round.beganNanos, 4 * usualNanos + SLACK_NANOS);
-      usualNanos += (tookNanos - usualNanos) / 16;
-      round.end();
+    if (!(unanswered.remove(answer.ticket()) instanceof Sent sent)) {
+      return;
+    }
+    speeds.answered(sent.to(), loop.nanos() - sent.atNanos());
+    if (answer.all()) {
+      sent.marks().forEach(it -> it.shard().witnesses().witnessed(it.mark()));
+    }
+    for (Round round : List.copyOf(open)) {
+      if (round.isWitnessed()) {
+        round.end();
+      } else if (round.awaitedTicket == answer.ticket()) {
+        round.tellFirst();
+      }
     }
   }
 
-  /** Says that the witnesses have changed. */
-  void regroup() {
+  /** Says that the witnesses have changed, to these. */
+  void regroup(List<LocalWitness> witnesses) {
     apart.clear();
-    List.copyOf(open.values()).forEach(Round::repeat);
+    speeds.keepOnly(witnesses);
+    List.copyOf(open).forEach(Round::tellAll);
+  }
+
+  private LocalWitness first(int group) {
+    List<LocalWitness> witnesses = apart(group);
+    LocalWitness first = speeds.first(group, witnesses);
+    if (++toldFirst % PROBE_ONE_IN == 0) {
+      witnesses.stream()
+          .filter(it -> !it.equals(first))
+          .forEach(it -> send(it, List.of(), NOTHING, NOTHING, NOTHING));
+    }
+    return first;
+  }
+
+  private long send(LocalWitness to, List<Told> told, byte[] marks, byte[] needs, byte[] batches) {
+    if (unanswered.size() == MOST_UNANSWERED) {
+      unanswered.pollFirstEntry();
+    }
+    unanswered.put(++lastTicket, new Sent(to, loop.nanos(), told));
+    exchange.send(to, new ShardMessage.HoldMarks(lastTicket, marks, needs, batches));
+    return lastTicket;
   }
 
   /** The group's witnesses that share a node neither with this host nor with a replica. */
@@ -138,24 +226,17 @@ final class StoredMarkRounds {
     return found;
   }
 
-  /** The marks of one commit or fence check. */
+  /** The marks of one commit or fence check. One witness is awaited first, and then any. */
   private final class Round implements WitnessWait {
-    final long number;
     final int group;
     final List<Told> marks;
-    final byte[] packed;
-    final long beganNanos = loop.nanos();
-    final List<LocalWitness> told = new ArrayList<>(1);
+    long awaitedTicket = NO_TICKET;
     Loop.@Nullable Timer timer;
     boolean over;
 
-    Round(long number, int group, List<Told> marks) {
-      this.number = number;
+    Round(int group, List<Told> marks) {
       this.group = group;
       this.marks = marks;
-      Output out = new Output(16 * marks.size());
-      marks.forEach(it -> it.mark().write(out.writeVarLong(it.shard().number())));
-      this.packed = out.toBytes();
     }
 
     @Override
@@ -163,25 +244,52 @@ final class StoredMarkRounds {
       return over;
     }
 
-    void tell(List<LocalWitness> witnesses, long patienceNanos) {
-      for (LocalWitness witness : witnesses) {
-        if (!told.contains(witness)) {
-          told.add(witness);
-        }
-        exchange.send(witness, new ShardMessage.HoldMarks(number, told.indexOf(witness), packed));
-      }
-      cancelTimer();
-      timer = loop.schedule(patienceNanos, this::repeat);
+    /** Nothing that waits will run once its shard is closed. */
+    boolean isWitnessed() {
+      return marks.stream()
+          .allMatch(it -> it.shard().closed() || it.shard().witnesses().isWitnessed(it.mark()));
     }
 
-    void repeat() {
-      List<LocalWitness> witnesses = apart(group);
-      // Nothing that waits will run once its shard is closed.
-      if (witnesses.isEmpty() || marks.stream().allMatch(it -> it.shard().closed())) {
+    void await(long ticket, Sent sent) {
+      awaitedTicket = ticket;
+      long leftNanos = sent.atNanos() + speeds.patienceNanos(sent.to()) - loop.nanos();
+      after(
+          Math.max(0, leftNanos),
+          () -> {
+            speeds.overdue(sent.to());
+            tellAll();
+          });
+    }
+
+    void tellFirst() {
+      if (apart(group).isEmpty()) {
         end();
       } else {
-        tell(witnesses, REPEAT_NANOS);
+        long ticket = tell(first(group));
+        await(ticket, unanswered.lastEntry().getValue());
       }
+    }
+
+    void tellAll() {
+      List<LocalWitness> witnesses = apart(group);
+      awaitedTicket = NO_TICKET;
+      if (witnesses.isEmpty() || isWitnessed()) {
+        end();
+      } else {
+        witnesses.forEach(this::tell);
+        after(REPEAT_NANOS, this::tellAll);
+      }
+    }
+
+    private long tell(LocalWitness witness) {
+      Output out = new Output(16 * marks.size());
+      marks.forEach(it -> it.mark().write(out.writeVarLong(it.shard().number())));
+      return send(witness, marks, out.toBytes(), NOTHING, NOTHING);
+    }
+
+    private void after(long nanos, Runnable step) {
+      cancelTimer();
+      timer = loop.schedule(nanos, step);
     }
 
     private void cancelTimer() {
@@ -193,7 +301,7 @@ final class StoredMarkRounds {
     void end() {
       cancelTimer();
       over = true;
-      open.remove(number);
+      open.remove(this);
       marks.forEach(it -> it.shard().witnesses().witnessed(it.mark()));
       marks.getFirst().shard().pipeline().witnessed();
     }

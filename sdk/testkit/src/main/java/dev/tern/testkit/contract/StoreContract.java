@@ -99,6 +99,45 @@ public abstract class StoreContract {
   }
 
   @Test
+  public void takesLateBatchesFromAColdStartUntilTheNextFence() {
+    assertEquals(Optional.empty(), fenceUnlessEnded());
+    assertArrayEquals(NONE, ok(commit(new Batch(shard, 1, 1).append("k", "a"))));
+    if (!startCold()) {
+      return;
+    }
+
+    Mark end = fenceUnlessEnded().orElseThrow();
+    assertEquals(new Mark(shard, 1, Store.ENDED + 1), end);
+    assertEquals(Optional.of("a"), read(end, "k"));
+    for (int repeat = 0; repeat < 2; repeat++) {
+      assertArrayEquals(NONE, ok(commit(new Batch(shard, 1, end.sequence() + 1).append("k", "b"))));
+    }
+    assertEquals(2, fence(shard, 1));
+    assertArrayEquals(
+        new int[] {shard}, ok(commit(new Batch(shard, 1, end.sequence() + 2).append("k", "c"))));
+    assertEquals(Optional.of("ab"), read(new Mark(shard, 2, 0), "k"));
+  }
+
+  /** Empty if it was granted an epoch. */
+  private Optional<Mark> fenceUnlessEnded() {
+    CompletableFuture<Optional<Mark>> ended = new CompletableFuture<>();
+    drive(
+        store ->
+            store.fenceUnlessEnded(
+                shard,
+                1,
+                end -> ended.complete(Optional.of(end)),
+                result -> {
+                  if (result instanceof Result.Failed<Store.Fence>(String reason, _)) {
+                    ended.completeExceptionally(new AssertionError(reason));
+                  }
+                  ended.complete(Optional.empty());
+                }),
+        ended);
+    return ended.join();
+  }
+
+  @Test
   public void declinesATakeoverOnAnOlderAssignment() {
     assertEquals(1, fence(shard, 5));
     assertEquals(Store.DECLINED, fence(shard, 4));

@@ -23,8 +23,9 @@ final class ShardTables {
     long epoch;
     long sequence;
 
-    /** Whether a cold start has ended the epoch. */
-    boolean ended;
+    boolean ended() {
+      return sequence >= Store.ENDED;
+    }
   }
 
   private final Table[] tables = new Table[Store.SYSTEM_SHARD + 1];
@@ -53,7 +54,6 @@ final class ShardTables {
               tables[shard].assignment = from.assignment;
               tables[shard].epoch = from.epoch;
               tables[shard].sequence = from.sequence;
-              tables[shard].ended = from.ended;
             });
   }
 
@@ -84,7 +84,15 @@ final class ShardTables {
   }
 
   void endEpochs(int group) {
-    shardsOf(group).forEach(shard -> tables[shard].ended = true);
+    shardsOf(group).forEach(shard -> tables[shard].sequence |= Store.ENDED);
+  }
+
+  /** Where a cold start has left a shard's last epoch, if it has, and the assignment may fence. */
+  Store.@Nullable Mark end(int shard, long assignment) {
+    Table table = tables[shard];
+    return table.ended() && table.epoch > 0 && assignment >= table.assignment
+        ? new Store.Mark(shard, table.epoch, table.sequence)
+        : null;
   }
 
   long fence(int shard, long assignment, long above) {
@@ -94,7 +102,7 @@ final class ShardTables {
     }
     table.assignment = assignment;
     table.sequence = 0;
-    table.ended = false;
+
     table.epoch = Math.max(table.epoch, above) + 1;
     return table.epoch;
   }
@@ -180,7 +188,9 @@ final class ShardTables {
       Store.Mark mark, byte[] from, byte[] to, boolean stale) {
     Table table = tables[mark.shard()];
     boolean current =
-        table.epoch == mark.epoch() && !table.ended && table.sequence >= mark.sequence();
+        table.epoch == mark.epoch()
+            && (!table.ended() || table.sequence == mark.sequence())
+            && table.sequence >= mark.sequence();
     byte[] end = Arrays.compareUnsigned(from, to) < 0 ? to : from;
     NavigableMap<byte[], byte[]> latest = table.entries.subMap(from, true, end, false);
     if (stale && (current || table.epoch > mark.epoch()) && table.undo.reaches(mark)) {
@@ -210,7 +220,7 @@ final class ShardTables {
         throw new IllegalArgumentException("a check of shard " + shard + " carries writes");
       }
       table = tables[shard];
-      if (epoch != table.epoch || table.ended) {
+      if (epoch != table.epoch || (table.ended() && sequence < Store.ENDED)) {
         stale.add(shard);
         return false;
       }

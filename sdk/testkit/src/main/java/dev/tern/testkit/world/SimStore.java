@@ -1,5 +1,6 @@
 package dev.tern.testkit.world;
 
+import dev.tern.api.spi.Input;
 import dev.tern.core.Limits;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Result;
@@ -304,6 +305,38 @@ public final class SimStore {
     }
 
     @Override
+    public boolean takesLateBatches() {
+      return !database;
+    }
+
+    @Override
+    public void fenceUnlessEnded(
+        int shard, long assignment, Consumer<Mark> ended, Consumer<Result<Fence>> done) {
+      Mark[] end = {null};
+      this.<Fence>log(
+          Store.groupOf(shard, groups),
+          LogVector.NONE,
+          () ->
+              tables.end(shard, assignment) == null
+                  ? SimLogEntry.ofFence(shard, assignment, 0)
+                  : SimLogEntry.of(Commit.empty()),
+          () -> "fence shard " + shard + " on " + assignment,
+          () -> {
+            end[0] = tables.end(shard, assignment);
+            return end[0] == null
+                ? grant(shard, assignment, 0)
+                : new Result.Ok<>(new Fence(DECLINED, NO_COLD_START));
+          },
+          result -> {
+            if (result instanceof Result.Ok && end[0] != null) {
+              ended.accept(end[0]);
+            } else {
+              done.accept(result);
+            }
+          });
+    }
+
+    @Override
     public void fenceAbove(int shard, long epoch, Consumer<Result<Fence>> done) {
       fence(shard, 0, epoch, done);
     }
@@ -330,8 +363,23 @@ public final class SimStore {
           seen,
           () -> SimLogEntry.of(sent),
           () -> "commit" + TraceText.commit(sent),
-          () -> tables.commit(group, sent),
+          () -> {
+            if (isLate(sent)) {
+              world.count("store: a witness's batch came late");
+            }
+            return tables.commit(group, sent);
+          },
           done);
+    }
+
+    private static boolean isLate(Commit commit) {
+      Input first = new Input(commit.bytes());
+      if (first.remaining() == 0) {
+        return false;
+      }
+      first.readVarInt();
+      first.readVarLong();
+      return first.readVarLong() > ENDED;
     }
 
     private <T> void log(

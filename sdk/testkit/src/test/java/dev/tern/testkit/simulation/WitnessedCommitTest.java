@@ -6,6 +6,7 @@ import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
 import dev.tern.core.caller.CallerSettings;
+import dev.tern.core.store.Store;
 import dev.tern.testkit.cluster.RegionShape;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimCluster;
@@ -59,6 +60,21 @@ final class WitnessedCommitTest {
 
     List<Answer> append(long tag) {
       return send(SingleProbeRef.Requests.append(key, tag, 0));
+    }
+
+    /** Too large to be sent to a witness as it leaves, which is therefore told only its mark. */
+    List<Answer> appendLarge(long tag) {
+      return send(SingleProbeRef.Requests.append(key, tag, 400_000));
+    }
+
+    List<Long> log() {
+      world.runForMs(4000);
+      return Objects.requireNonNull(HistoryRecorder.sight(answer(look()))).log();
+    }
+
+    void cutHostFromStore() {
+      SimProcess host = host().process();
+      cluster.links().add((from, to) -> from == host && to.role() == SimProcess.Role.STORE);
     }
 
     List<Answer> look() {
@@ -129,10 +145,114 @@ final class WitnessedCommitTest {
     Region it = new Region(nodes, groups, key);
     List<SimNode> replicas = it.putStoreOn(it.others().subList(0, 3));
     SimStore.Copy old = it.only.store().copy();
-    assertThat(it.answer(it.append(2))).isInstanceOf(Answer.Confirmed.class);
+    assertThat(it.answer(it.appendLarge(2))).isInstanceOf(Answer.Confirmed.class);
     it.restart(replicas);
 
     it.assertStopsOn(old);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5, 1, a", "9, 4, a", "9, 4, b", "9, 4, c", "9, 4, d"})
+  void andMendedIfTheWitnessHasTheBatch(int nodes, int groups, String key) {
+    Region it = new Region(nodes, groups, key);
+    List<SimNode> replicas = it.putStoreOn(it.others().subList(0, 3));
+    SimStore.Copy old = it.only.store().copy();
+
+    assertThat(it.answer(it.append(2))).isInstanceOf(Answer.Confirmed.class);
+    it.restart(replicas);
+    it.only.store().putBack(old);
+
+    assertThat(it.log()).containsExactly(1L, 2L);
+  }
+
+  @Test
+  void severalBatchesAreMendedInOrderThoughTheirWitnessIsTheLastToAnswer() {
+    Region it = new Region(5);
+    SimNode last = it.others().getLast();
+    List<SimNode> replicas = it.putStoreOn(it.others().subList(0, 3));
+    SimStore.Copy old = it.only.store().copy();
+    it.only.store().slowDown(60);
+    it.append(2);
+    it.world.runForMs(15);
+    it.append(3);
+    it.world.runForMs(15);
+
+    assertThat(it.answer(it.append(4))).isInstanceOf(Answer.Confirmed.class);
+    it.restart(replicas.subList(0, 2));
+    it.only.store().slowDown(-60);
+    it.only.store().putBack(old);
+    it.world.runUntil(() -> it.only.store().grantNanos(Store.SYSTEM_SHARD).size() > 1, 4000);
+    last.process().pause(BRIEF_MS);
+
+    assertThat(it.log()).containsExactly(1L, 2L, 3L, 4L);
+  }
+
+  @Test
+  void aLossFromBeforeThoseBatchesIsNoticed() {
+    Region it = new Region(5);
+    List<SimNode> replicas = it.putStoreOn(it.others().subList(0, 3));
+    SimStore.Copy old = it.only.store().copy();
+
+    assertThat(it.answer(it.append(2))).isInstanceOf(Answer.Confirmed.class);
+    assertThat(it.answer(it.append(3))).isInstanceOf(Answer.Confirmed.class);
+    it.restart(replicas);
+
+    it.assertStopsOn(old);
+  }
+
+  @Test
+  void aWitnessThatMissedABatchVouchesForNoLaterOne() {
+    Region it = new Region(5);
+    List<SimNode> replicas = it.putStoreOn(it.others().subList(0, 3));
+    SimStore.Copy old = it.only.store().copy();
+    it.only.store().slowDown(60);
+    SimLinks.Cut cut = it.mute(it.others().subList(3, 4));
+    it.append(2);
+    it.world.runForMs(15);
+    it.cluster.links().remove(cut);
+
+    assertThat(it.answer(it.append(3))).isInstanceOf(Answer.Confirmed.class);
+    it.restart(replicas);
+    it.only.store().slowDown(-60);
+
+    it.assertStopsOn(old);
+  }
+
+  @Test
+  void aCommitWaitsForItsWitnessWhileItIsStoredAndNotAfterwards() {
+    Region it = new Region(5);
+    it.only.store().slowDown(60);
+    List<Answer> answers = it.append(2);
+    it.world.runForMs(15);
+
+    it.mute(it.others());
+    it.world.runForMs(BRIEF_MS);
+
+    assertThat(answers).singleElement().isInstanceOf(Answer.Confirmed.class);
+  }
+
+  /** The witness hears nothing of the epoch in between, which has shown the actor without it. */
+  @Test
+  void aBatchIsNeverAppliedOnceAnotherEpochHasBegun() {
+    Region it = new Region(5);
+    SimNode first = it.host();
+    SimNode witness = it.others().getLast();
+    it.putStoreOn(it.others().subList(0, 3));
+    SimClient doomed = it.only.connect(CallerSettings.defaults());
+    it.world.runForMs(1000);
+    it.cutHostFromStore();
+    doomed.caller().call(SingleProbeRef.Requests.append(it.key, 2, 0), _ -> {});
+    it.world.runForMs(50);
+    doomed.process().kill();
+    first.losePower();
+    SimLinks.Cut cut = (from, to) -> (from == witness.process()) != (to == witness.process());
+    it.cluster.links().add(cut);
+    assertThat(it.log()).containsExactly(1L);
+
+    it.cluster.links().remove(cut);
+    it.only.store().coldStart();
+
+    assertThat(it.log()).containsExactly(1L);
   }
 
   @Test
@@ -141,7 +261,7 @@ final class WitnessedCommitTest {
     SimNode last = it.others().getLast();
     List<SimNode> replicas = it.putStoreOn(it.others().subList(0, 3));
     SimStore.Copy old = it.only.store().copy();
-    assertThat(it.answer(it.append(2))).isInstanceOf(Answer.Confirmed.class);
+    assertThat(it.answer(it.appendLarge(2))).isInstanceOf(Answer.Confirmed.class);
     it.restart(replicas.subList(0, 2));
     last.process().pause(BRIEF_MS);
 
@@ -226,12 +346,11 @@ final class WitnessedCommitTest {
         .containsExactly(1L, 2L);
   }
 
-  /** A witness that was told as the commit left would take this for a loss. */
+  /** A witness that was told only its marks as the commit left would take this for a loss. */
   @Test
   void aCommitThatNeverReachedTheStoreStopsNothing() {
     Region it = new Region(5);
-    SimProcess host = it.host().process();
-    it.cluster.links().add((from, to) -> from == host && to.role() == SimProcess.Role.STORE);
+    it.cutHostFromStore();
     var _ = it.append(2);
     it.world.runForMs(50);
     it.host().losePower();

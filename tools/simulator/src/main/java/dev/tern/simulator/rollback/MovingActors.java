@@ -83,6 +83,11 @@ final class MovingActors {
     }
   }
 
+  BooleanSupplier confirmedOneMore() {
+    int from = confirmed.size();
+    return () -> confirmed.size() > from;
+  }
+
   /** Whether, from now on, every region has had an append to every actor confirmed. */
   BooleanSupplier confirmedEverywhere() {
     int from = confirmed.size();

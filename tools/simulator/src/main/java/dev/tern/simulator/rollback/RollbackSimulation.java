@@ -89,6 +89,11 @@ public final class RollbackSimulation {
       cluster.links().add(unaware);
     }
     world.runForMs(world.random().nextLong(world.chance(0.5) ? 400 : 4000));
+    if (world.chance(0.35)) {
+      world.count("rollback: of the last commits alone");
+      old = victim.store().copy();
+      world.runUntil(actors.confirmedOneMore(), 2000);
+    }
     require(!stopped(), "a region stopped though its store had lost nothing");
 
     SimStore.Copy newest = victim.store().copy();

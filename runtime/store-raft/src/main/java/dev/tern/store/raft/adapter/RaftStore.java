@@ -52,6 +52,11 @@ public final class RaftStore implements Store {
   }
 
   @Override
+  public boolean takesLateBatches() {
+    return true;
+  }
+
+  @Override
   public boolean hasReplicaOn(int group, Address host) {
     return groups.get(group).hasMemberOn(host);
   }
@@ -81,6 +86,22 @@ public final class RaftStore implements Store {
     recentWrites.add(shard, loop.millis());
     Consumer<Output> fence = entry -> RegionRequests.addFence(entry, shard, assignment);
     fences.get(Store.groupOf(shard, groups())).add(fence, RegionRequests::readFence, done);
+  }
+
+  @Override
+  public void fenceUnlessEnded(
+      int shard, long assignment, Consumer<Mark> ended, Consumer<Result<Fence>> done) {
+    fence(
+        shard,
+        assignment + RegionRequests.UNLESS_ENDED,
+        result -> {
+          if (result instanceof Result.Ok<Fence>(Fence(long epoch, long sequence))
+              && epoch > RegionRequests.UNLESS_ENDED) {
+            ended.accept(new Mark(shard, epoch - RegionRequests.UNLESS_ENDED, sequence));
+          } else {
+            done.accept(result);
+          }
+        });
   }
 
   @Override

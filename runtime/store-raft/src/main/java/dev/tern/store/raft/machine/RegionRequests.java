@@ -4,6 +4,7 @@ import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.store.Commit;
 import dev.tern.core.store.LogVector;
+import dev.tern.core.store.Store;
 import dev.tern.core.store.Store.Entry;
 import dev.tern.core.store.Store.Fence;
 import dev.tern.core.store.Store.Mark;
@@ -38,6 +39,12 @@ public final class RegionRequests {
     READ,
     SCAN
   }
+
+  /**
+   * Added to a fence's assignment, it leaves an epoch that has ended as it is. The answer then has
+   * it added to that epoch, and the sequence in place of the cold start.
+   */
+  public static final long UNLESS_ENDED = Store.ENDED;
 
   private RegionRequests() {}
 

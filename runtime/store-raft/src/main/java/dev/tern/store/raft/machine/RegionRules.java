@@ -87,7 +87,7 @@ public record RegionRules(int group, int groups) implements GroupRules {
     if (kind == Kind.COLD_START) {
       VectorRow.read(this, tables).afterColdStart(index, id).write(tables, writer);
     }
-    return endEpochs(id, tables, writer).toBytes();
+    return endEpochs(kind, id, tables, writer).toBytes();
   }
 
   /** All that an entry does in a standby too. It has been read as far as its needs. */
@@ -98,16 +98,19 @@ public record RegionRules(int group, int groups) implements GroupRules {
       case FENCES -> fence(entry, leastEpoch(term), tables, writer);
       case FENCES_ABOVE ->
           fence(entry, Math.max(leastEpoch(term), entry.readVarLong() + 1), tables, writer);
-      case COLD_START, OLD_COLD_START -> endEpochs(entry.readLong(), tables, writer);
+      case COLD_START, OLD_COLD_START -> endEpochs(kind, entry.readLong(), tables, writer);
       case STANDBY, FILL -> throw new Malformed("a standby's own entries are not shipped");
     };
   }
 
   /** Their hosts may know more than the store, so each must open its shards anew. */
-  private static Output endEpochs(long coldStart, Tables tables, Tables.Writer writer) {
+  private static Output endEpochs(Kind kind, long coldStart, Tables tables, Tables.Writer writer) {
     for (int shard = 0; shard <= Store.SYSTEM_SHARD; shard++) {
-      if (tables.state(shard).epoch() > 0) {
-        writer.fence(shard, tables.state(shard).ended());
+      ShardState state = tables.state(shard);
+      if (state.epoch() > 0) {
+        // An older release may have applied its kind on another replica, and all must agree.
+        writer.fence(
+            shard, kind == Kind.COLD_START ? state.endedButForLateBatches() : state.ended());
       }
     }
     ColdStartRow.write(coldStart, tables, writer);
@@ -134,10 +137,15 @@ public record RegionRules(int group, int groups) implements GroupRules {
     Output epochs = new Output();
     while (fences.remaining() > 0) {
       int shard = fences.readVarInt();
-      long assignment = fences.readVarLong();
+      long asked = fences.readVarLong();
+      long assignment = asked & ~RegionRequests.UNLESS_ENDED;
       ShardState state = tables.state(shard);
       if (assignment < state.assignment()) {
         epochs.writeVarLong(Store.DECLINED).writeLong(coldStart);
+      } else if (asked != assignment && state.takesLateBatches()) {
+        epochs
+            .writeVarLong(state.epoch() + RegionRequests.UNLESS_ENDED)
+            .writeLong(state.sequence());
       } else {
         ShardState fenced = state.fenced(assignment, leastEpoch);
         writer.fence(shard, fenced);
@@ -214,7 +222,10 @@ public record RegionRules(int group, int groups) implements GroupRules {
 
   private static Standing standing(Mark mark, Tables tables) {
     ShardState state = tables.state(mark.shard());
-    if (state.epoch() > mark.epoch() || (state.epoch() == mark.epoch() && state.hasEnded())) {
+    if (state.epoch() > mark.epoch()
+        || (state.epoch() == mark.epoch()
+            && state.hasEnded()
+            && state.sequence() > mark.sequence())) {
       return Standing.SUPERSEDED;
     }
     boolean reached = state.epoch() == mark.epoch() && state.sequence() >= mark.sequence();
@@ -288,7 +299,8 @@ public record RegionRules(int group, int groups) implements GroupRules {
     @Override
     public boolean batch(int shard, long epoch, long sequence) {
       ShardState state = tables.state(shard);
-      if (!current(epoch, leastEpoch, state)) {
+      boolean late = sequence > Store.ENDED && epoch == state.epoch() && state.takesLateBatches();
+      if (!late && !current(epoch, leastEpoch, state)) {
         stale.add(shard);
         return false;
       }

@@ -1,14 +1,18 @@
 package dev.tern.store.raft.table;
 
+import dev.tern.core.store.Store;
+
 /**
  * How far a shard has come.
  *
  * @param assignment the highest that has fenced it
- * @param sequence the last batch applied in this epoch, unless that {@link #hasEnded}
+ * @param sequence the last batch applied in this epoch, with {@link Store#ENDED} added if that
+ *     {@link #hasEnded}
  */
 public record ShardState(long epoch, long assignment, long sequence) {
   static final ShardState UNFENCED = new ShardState(0, 0, 0);
 
+  /** The sequence of an epoch that has ended for good, as all did up to disk format 7. */
   private static final long ENDED = Long.MAX_VALUE;
 
   public ShardState fenced(long byAssignment, long leastEpoch) {
@@ -20,8 +24,17 @@ public record ShardState(long epoch, long assignment, long sequence) {
     return new ShardState(epoch, assignment, ENDED);
   }
 
+  /** The same, but it takes those that {@link Store#ENDED} allows. */
+  public ShardState endedButForLateBatches() {
+    return new ShardState(epoch, assignment, sequence | Store.ENDED);
+  }
+
   public boolean hasEnded() {
-    return sequence == ENDED;
+    return sequence >= Store.ENDED;
+  }
+
+  public boolean takesLateBatches() {
+    return hasEnded() && sequence != ENDED;
   }
 
   public ShardState advanced() {

@@ -132,6 +132,43 @@ class StandbyRowsTest {
   }
 
   @Test
+  void aLateBatchIsAppliedOnceAndOnlyBeforeTheNextFenceInAStandbyToo() throws IOException {
+    Source source = new Source(1);
+    fill(source, 1);
+    long after = source.end().position();
+    long end = Store.ENDED + statesOf(source.machine).get(7).sequence();
+    Output unlessEnded = RegionRequests.fences();
+    RegionRequests.addFence(unlessEnded, 7, 6 + RegionRequests.UNLESS_ENDED);
+    Output fence = RegionRequests.fences();
+    RegionRequests.addFence(fence, 7, 6);
+
+    List<ShippedEntry> logged = new ArrayList<>();
+    for (byte[] entry :
+        List.of(
+            source.machine.coldStart(77),
+            unlessEnded.toBytes(),
+            appendLate(end - Store.ENDED + 1, "of its own host"),
+            appendLate(end + 2, "too early"),
+            appendLate(end + 1, "a"),
+            appendLate(end + 1, "again"),
+            source.machine.coldStart(78),
+            appendLate(end + 2, "b"),
+            fence.toBytes(),
+            appendLate(end + 3, "too late"))) {
+      logged.add(source.log(entry));
+    }
+    ask(new StandbyRequest.Ship(LogVector.startOf(1), new LogSpan(after, source.end(), logged)));
+
+    assertThat(rowsOf(source.machine)).containsEntry("7/late", "ab");
+    assertSameRows(source.machine);
+    assertThat(statesOf(guest)).isEqualTo(statesOf(source.machine));
+  }
+
+  private static byte[] appendLate(long sequence, String value) {
+    return RegionRequests.commit(Batch.commitOf(new Batch(7, 1, sequence).append("late", value)));
+  }
+
+  @Test
   void aColdStartOfTheGuestStoreEndsNoneOfTheRegionsEpochs() throws IOException {
     Source source = new Source(1);
     fill(source, 1);
