@@ -6,13 +6,15 @@ A host told [its region's witnesses](witnesses.md) of a commit within 0.3 s, aft
 
 ## The rule
 
+This was the first form, and is still what a commit falls back on. Most now [send their batches ahead](#batches-sent-ahead).
+
 1. Once the store has a commit, its host sends the marks to one of the group's witnesses that shares a node neither with it nor with a replica: the one that last answered first. The gate opens at an answer. All such witnesses are told once it is overdue, and in one round of 31. They keep the marks in memory.
 2. A fence check does the same for a shard whose last owner's batch may never have been witnessed. So only an epoch's first read waits.
 3. If there is no such witness, as in a region of three nodes, nothing waits. The commit's replication tells the replicas' nodes.
 4. After a cold start a shard waits up to a second for all its witnesses, and not only for most. Those that answer first may be the ones that restarted.
 5. Each store group has five witnesses of its own, so a witness hears no more commits than a leader does. With five nodes or fewer they are the same.
 
-## Why the wait cannot overlap the replication
+## Why marks alone cannot overlap the replication
 
 We meant to send the marks as the commit leaves. Take two runs, in both of which the witnesses have them, and the host and a second node then lose power.
 In one the commit had not reached a disk. In the other it was confirmed, and the two disks go back. The witnesses and the disks are the same in both. The first is a crash, and must serve, so the second serves.
@@ -23,7 +25,7 @@ Nor would a wait add anything under rule 3. Two bad disks stop two of the replic
 | option | why not |
 | --- | --- |
 | Tell the witnesses with the commit | Above. It would stop sound regions. |
-| Send them the commit's rows too, so that one in doubt can be applied again | It overlaps, and would even save the update. But it triples what a host sends, and a replay would have to agree with standbys and cuts. Not built. |
+| Send them the commit's rows too, so that one in doubt can be applied again | It overlaps, and would even save the update. But it triples what a host sends, and a replay would have to agree with standbys and cuts. Built later; see below. |
 | Each replica tells the witnesses after its sync, and they answer the host | It adds no hop, but needs 20 messages for a round, and the store would have to know the hosts. Not built. |
 | Tell them as the answer leaves, and do not wait | It leaves a loss when the host's last packets die with it. |
 | Wait for most of the five, as PostgreSQL's commits do | Built first. It took twice the messages, and promised less: most of five can be the host and the two nodes whose disks go back. |
@@ -50,3 +52,34 @@ A commit took 6.6 ms against 5.1, and a call 92 µs of CPU against 82. That is a
 The present design kept the bench's safety rules on five nodes, through a power cut. That machine was too busy to time it, but a profile showed 1.3% of all CPU in looking up the witnesses for each commit, so they are now remembered.
 
 While all such witnesses are silent, commits wait until they are dropped, which takes under a second. In a region of four or five nodes, some hosts have only one.
+
+## Batches sent ahead
+
+On separate machines a round trip within a region takes 2.7 ms, and 6 on a fifth of them, so this wait was [a quarter of an update's hops](commit-hops.md).
+The proof above says that nobody can tell the two runs apart. It does not say that anybody must: **to apply the commit is right in both.**
+
+1. As a commit leaves, its host sends one witness each batch that has a mark, with the mark before it, and the latest mark that the store has confirmed.
+2. The witness says whether it holds an unbroken line of batches from the mark that it remembers. If so, any store either lacks that mark, and is found out, or can be given the rest.
+   It lets a batch go once it remembers its mark, or hears of a later epoch.
+3. Whatever it has not vouched for when the store answers waits as before. So do an epoch's first batch, since a store may lose the very fence, and a commit of over 256 KiB.
+4. A cold start keeps each shard's sequence, with `Store.ENDED` added. The next owner's fence leaves such an epoch as it is, and says so.
+5. That owner asks all the group's witnesses, for up to a second. It reads the store's last mark, commits the batches that follow it, numbered on from there, and fences.
+
+| option | why not |
+| --- | --- |
+| The new owner writes the rows in its own epoch | A batch that the store had refused as stale could come back days later, after an epoch that only read had said that a trade was off. Every epoch would have to write before it serves. In the store, any fence ends the chance for good. |
+| The store compares the row of the last mark as it applies | A standby that is being filled may lack that row, and would part from its region. It has every shard's state. |
+| The witness as a member of the group with no disk, which repeats the leader's last appends to a replica that restarts | It needs one message for a round, and not one for each loop. But it lies in the guard, and a store would have to know its witnesses before any group serves. Not built. |
+| Each replica tells the witness after its sync | It saves one hop of the two, and a stale batch would pass for a lost one. Not built. |
+| Go on once all three replicas have synced | Three old disks and a dead host would then be missed, which is the case that the wait is for. |
+| Send the batches to two witnesses | It doubles the messages. One has the whole of the commit's time, and the others are told if it is overdue. |
+
+A witness that is new to a shard lacks the batches in flight, so the next two or three commits wait as before. A host therefore keeps its witness until another is a quarter and 0.5 ms quicker (`WitnessSpeeds`).
+
+Each committed byte is sent once more, and a witness holds it for up to 0.3 s. The messages are as many as before. After a cold start each shard takes one more log entry, and a question to each witness.
+
+**What it narrows.** A witness that is silent for that second, and answers later, used to stop the region then. Of batches that it only holds it now says nothing, since an epoch has begun without them.
+So the last milliseconds of a host that died as two disks went back are missed if that witness was out of reach, as the promises already say.
+
+**How it was proved.** `WitnessedCommitTest` has a case for each rule, and the contract of stores has one for rule 4. A third of the `rollbacks` seeds now go back by the last commits alone, and one in ten has a batch applied late.
+One mistake was found by reading: a replica that replayed an older release's cold start would have kept the sequence that its neighbour had dropped, and the two would have answered a fence differently.

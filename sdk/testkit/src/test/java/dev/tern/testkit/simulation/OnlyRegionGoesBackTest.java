@@ -76,7 +76,7 @@ final class OnlyRegionGoesBackTest {
   @Test
   void theLossOfOneUpdateIsNoticedIfItsHostLivedToTellAnother() {
     only.store().putOnEveryNode();
-    loseTheLastUpdateAndItsHostAfterMs(300);
+    loseAnUpdateAndItsHostAfterMs(append(3), 300);
 
     assertStops();
   }
@@ -102,15 +102,22 @@ final class OnlyRegionGoesBackTest {
 
   @Test
   void anUpdateThatWasConfirmedAsItsHostDiedIsMissedToo() {
-    loseTheLastUpdateAndItsHostAfterMs(0);
+    loseAnUpdateAndItsHostAfterMs(SingleProbeRef.Requests.append("purse", 3, 400_000), 0);
 
     assertStops();
   }
 
-  private void loseTheLastUpdateAndItsHostAfterMs(int ms) {
-    world.runForMs(500);
-    SimStore.Copy late = only.store().copy();
-    assertThat(ask(append(3))).isInstanceOf(Answer.Confirmed.class);
+  @Test
+  void orKeptIfItIsSmallEnoughForAWitnessToHold() {
+    loseAnUpdateAndItsHostAfterMs(append(3), 0);
+    world.runForMs(10_000);
+
+    assertThat(HistoryRecorder.sight(ask(SingleProbeRef.Requests.look("purse"))))
+        .returns(List.of(1L, 2L, 3L), it -> it.log());
+  }
+
+  private void loseAnUpdateAndItsHostAfterMs(Request update, int ms) {
+ world.runForMs(500); SimStore.Copy late = only.store().copy(); assertThat(ask(update)).isInstanceOf(Answer.Confirmed.class);
     world.runForMs(ms);
     hostOfPurse().losePower();
     only.store().putBack(late);

@@ -24,6 +24,12 @@ final class ReplicaLiveness {
   private static final long NOT_ASKED = Long.MAX_VALUE;
   private static final int LEAST_BYTES_A_TICK = 2 << 20;
 
+  /** About what one more read adds to the wait at a replica, whose readers share it. */
+  private static final long READ_MICROS = 30;
+
+  /** What it costs to ask another process at all, however near. */
+  private static final long MESSAGE_MICROS = 1000;
+
   private final Address address;
   private final Peer peer;
   private final boolean sameProcess;
@@ -32,7 +38,7 @@ final class ReplicaLiveness {
 
   private boolean serves;
   private boolean knowsLeader;
-  private long roundTripMs;
+  private long usualRoundTripMicros;
   private long unansweredSinceMs = NOT_ASKED;
   private long hungUntilMs = Long.MIN_VALUE;
   private int owed;
@@ -79,7 +85,8 @@ final class ReplicaLiveness {
   void heard(Status status, long nowMs) {
     serves = status.serves();
     knowsLeader = status.view().leader() != null;
-    roundTripMs = nowMs - status.askedAtMs();
+    long roundTripMicros = 1000 * Math.max(0, nowMs - status.askedAtMs());
+    usualRoundTripMicros = usualRoundTripMicros == 0 ? roundTripMicros : (3 * usualRoundTripMicros + roundTripMicros) / 4;
     unansweredSinceMs = NOT_ASKED;
     silentTicks = 0;
   }
@@ -139,11 +146,14 @@ final class ReplicaLiveness {
     return nowMs - SUSPECT_AFTER_MS > unansweredSinceMs;
   }
 
-  /** Lower is better to read from: one that answers, then one that keeps up, then the nearest. */
+  /**
+   * Lower is better to read from: one that answers, then one that keeps up, then one in this region, and then the one that would
+   * answer first. So the heirs of a lost node, whose actors are all cold, use every replica that is left.
+   */
   long rank(long nowMs) {
     long trouble =
         (suspect(nowMs) ? 4L : 0L) + (nowMs < hungUntilMs ? 2 : 0) + (knowsLeader ? 0 : 1);
-    long distance = sameProcess ? 0 : sameRegion ? 1 : 2L + roundTripMs;
-    return (trouble << Integer.SIZE) + distance;
+    long waitMicros = (sameProcess ? 0 : MESSAGE_MICROS + usualRoundTripMicros) + owed * READ_MICROS;
+    return ((2 * trouble + (sameRegion ? 0 : 1)) << Integer.SIZE) + Math.min(waitMicros, Integer.MAX_VALUE);
   }
 }

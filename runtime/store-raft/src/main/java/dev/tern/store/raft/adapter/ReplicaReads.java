@@ -1,5 +1,6 @@
 package dev.tern.store.raft.adapter;
 
+import java.util.function.Supplier;
 import dev.tern.api.spi.Input;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Result;
@@ -122,12 +123,13 @@ final class ReplicaReads {
       forNearest.addAll(forLeader);
       forLeader.clear();
     }
-    send(forLeader, finder.leader());
-    send(forNearest, finder.nearest());
+    send(forLeader, finder::leader);
+ send(forNearest, finder::nearest);
   }
 
-  private void send(Deque<Asked> queue, @Nullable ReplicaLiveness to) {
-    while (!queue.isEmpty() && sent.size() < MAX_IN_FLIGHT) {
+  private void send(Deque<Asked> queue, Supplier<@Nullable ReplicaLiveness> replica) {
+ while (!queue.isEmpty() && sent.size() < MAX_IN_FLIGHT) {
+ ReplicaLiveness to = replica.get();
       if (to == null) {
         finder.search();
         return;
@@ -188,7 +190,7 @@ final class ReplicaReads {
         new ArrayDeque<>(
             List.of(
                 new Asked(asked.body(), asked.weight(), asked.sinceMs(), lacking, asked.done())));
-    send(unsent, other.get());
+    send(unsent, other::get);
     resting.addAll(unsent);
   }
 
