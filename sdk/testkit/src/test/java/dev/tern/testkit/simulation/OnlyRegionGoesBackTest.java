@@ -117,7 +117,9 @@ final class OnlyRegionGoesBackTest {
   }
 
   private void loseAnUpdateAndItsHostAfterMs(Request update, int ms) {
- world.runForMs(500); SimStore.Copy late = only.store().copy(); assertThat(ask(update)).isInstanceOf(Answer.Confirmed.class);
+    world.runForMs(500);
+    SimStore.Copy late = only.store().copy();
+    assertThat(ask(update)).isInstanceOf(Answer.Confirmed.class);
     world.runForMs(ms);
     hostOfPurse().losePower();
     only.store().putBack(late);

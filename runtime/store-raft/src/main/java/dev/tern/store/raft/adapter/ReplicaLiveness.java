@@ -86,7 +86,10 @@ final class ReplicaLiveness {
     serves = status.serves();
     knowsLeader = status.view().leader() != null;
     long roundTripMicros = 1000 * Math.max(0, nowMs - status.askedAtMs());
-    usualRoundTripMicros = usualRoundTripMicros == 0 ? roundTripMicros : (3 * usualRoundTripMicros + roundTripMicros) / 4;
+    usualRoundTripMicros =
+        usualRoundTripMicros == 0
+            ? roundTripMicros
+            : (3 * usualRoundTripMicros + roundTripMicros) / 4;
     unansweredSinceMs = NOT_ASKED;
     silentTicks = 0;
   }
@@ -147,13 +150,16 @@ final class ReplicaLiveness {
   }
 
   /**
-   * Lower is better to read from: one that answers, then one that keeps up, then one in this region, and then the one that would
-   * answer first. So the heirs of a lost node, whose actors are all cold, use every replica that is left.
+   * Lower is better to read from: one that answers, then one that keeps up, then one in this
+   * region, and then the one that would answer first. So the heirs of a lost node, whose actors are
+   * all cold, use every replica that is left.
    */
   long rank(long nowMs) {
     long trouble =
         (suspect(nowMs) ? 4L : 0L) + (nowMs < hungUntilMs ? 2 : 0) + (knowsLeader ? 0 : 1);
-    long waitMicros = (sameProcess ? 0 : MESSAGE_MICROS + usualRoundTripMicros) + owed * READ_MICROS;
-    return ((2 * trouble + (sameRegion ? 0 : 1)) << Integer.SIZE) + Math.min(waitMicros, Integer.MAX_VALUE);
+    long waitMicros =
+        (sameProcess ? 0 : MESSAGE_MICROS + usualRoundTripMicros) + owed * READ_MICROS;
+    return ((2 * trouble + (sameRegion ? 0 : 1)) << Integer.SIZE)
+        + Math.min(waitMicros, Integer.MAX_VALUE);
   }
 }

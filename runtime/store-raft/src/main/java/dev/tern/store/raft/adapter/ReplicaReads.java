@@ -1,6 +1,5 @@
 package dev.tern.store.raft.adapter;
 
-import java.util.function.Supplier;
 import dev.tern.api.spi.Input;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Result;
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -124,12 +124,12 @@ final class ReplicaReads {
       forLeader.clear();
     }
     send(forLeader, finder::leader);
- send(forNearest, finder::nearest);
+    send(forNearest, finder::nearest);
   }
 
   private void send(Deque<Asked> queue, Supplier<@Nullable ReplicaLiveness> replica) {
- while (!queue.isEmpty() && sent.size() < MAX_IN_FLIGHT) {
- ReplicaLiveness to = replica.get();
+    while (!queue.isEmpty() && sent.size() < MAX_IN_FLIGHT) {
+      ReplicaLiveness to = replica.get();
       if (to == null) {
         finder.search();
         return;
