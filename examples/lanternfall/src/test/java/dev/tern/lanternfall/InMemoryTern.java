@@ -1,5 +1,6 @@
 package dev.tern.lanternfall;
 
+import dev.tern.api.Retry;
 import dev.tern.api.Context;
 import dev.tern.api.Rejected;
 import dev.tern.api.Services;
@@ -77,7 +78,22 @@ record InMemoryTern(Map<String, byte[]> states, RandomGenerator random, String k
     }
   }
 
-  /** No call takes any time here. */
+  @Override
+  public <T> CompletableFuture<T> blocking(Retry policy, Callable<T> work) {
+    return blocking(work);
+  }
+
+  @Override
+  public CompletableFuture<Instant> sleep(Duration time) {
+    return sleepUntil(now().plus(time));
+  }
+
+  @Override
+  public CompletableFuture<Instant> sleepUntil(Instant time) {
+    return CompletableFuture.completedFuture(time);
+  }
+
+/** No call takes any time here. */
   @Override
   public TaskContext within(Duration limit) {
     return this;

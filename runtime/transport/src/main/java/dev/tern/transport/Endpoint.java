@@ -196,8 +196,7 @@ public final class Endpoint implements Loop, NodeNetwork, AutoCloseable {
   }
 
   @Override
-  public boolean offload(Runnable work) {
-    return blockingWork.start(work);
+  public boolean offload(Object kind, Runnable work) { return blockingWork.start(kind, work);
   }
 
   @Override

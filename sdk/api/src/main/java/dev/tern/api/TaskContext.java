@@ -42,6 +42,22 @@ public interface TaskContext extends Tern {
   <T> CompletableFuture<T> blocking(Callable<T> work);
 
   /**
+   * The same, tried only as the policy says, and then failing with {@link GaveUp}. The task sleeps
+   * between attempts. The limit of {@link #within} is for each attempt.
+   */
+  <T> CompletableFuture<T> blocking(Retry policy, Callable<T> work);
+
+  /**
+   * Completes once so long has passed on the region's clock, through crashes and moves, and gives
+   * the time then. A task that only waits for this leaves memory. One that ends does not wait for
+   * it.
+   */
+  CompletableFuture<Instant> sleep(Duration time);
+
+  /** The same, up to a time. */
+  CompletableFuture<Instant> sleepUntil(Instant time);
+
+  /**
    * The same context, through which each query, trade or piece of work has so long to succeed in.
    * After that its future fails with {@link TimedOut}. An update or a trade that may yet be applied
    * does not time out.

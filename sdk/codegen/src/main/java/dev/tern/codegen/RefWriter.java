@@ -174,7 +174,7 @@ final class RefWriter {
     ClassName face = ref.nestedClass("Letters");
     TypeSpec.Builder letters =
         TypeSpec.classBuilder(face)
-            .addJavadoc("Updates as letters, for an {@link $T}.\n", UpdateContext.class)
+            .addJavadoc("Updates and tasks as letters, for an {@link $T}.\n", UpdateContext.class)
             .addModifiers(PUBLIC, STATIC, FINAL)
             .addField(String.class, "key", PRIVATE, FINAL)
             .addMethod(
@@ -184,8 +184,7 @@ final class RefWriter {
                     .addStatement("this.key = key")
                     .build());
     for (Method method : model.methods()) {
-      if (method.kind() == Kind.UPDATE) {
-        MethodSpec.Builder letter =
+      if (method.kind() != Kind.QUERY) { MethodSpec.Builder letter =
             MethodSpec.methodBuilder(method.name())
                 .addModifiers(PUBLIC)
                 .returns(Letter.class)

@@ -1,5 +1,6 @@
 package dev.tern.core.caller;
 
+import java.util.Objects;
 import dev.tern.api.Instances;
 import dev.tern.api.Tern;
 import dev.tern.api.spi.ActorMethod;
@@ -122,8 +123,9 @@ public final class Caller implements Tern {
 
   private void update(Request request, UpdateStream stream, Consumer<Answer> listener) {
     if (NumberedKey.of(request) instanceof NumberedKey key) {
-      call(request, key, false, stream, listener);
-    } else if (request.idempotencyKey() != null) {
+      call(request, key, false, stream, listener); } else if ( TaskKey.of(request) instanceof TaskKey key) {
+PendingCall repeat = key.repeat(actorOf(request), request, observing(request, stream, listener));
+if (admits(repeat.actor, Objects.requireNonNull(repeat.request), listener)) { courier.open(repeat); } } else if (request.idempotencyKey() != null) {
       call(request, CallId.named(request.idempotencyKey()), stream, listener);
     } else if (!mayBeTentative(request)) {
       callNumbered(request, null, observing(request, stream, listener));
@@ -420,7 +422,8 @@ public final class Caller implements Tern {
   }
 
   private boolean admits(ActorId actor, Request request, Consumer<Answer> listener) {
-    if (actor.keyBytes() > Limits.KEY_BYTES) {
+    if (TaskKey.isOn(request)) { decline(listener, TaskKey.MISUSED); return false; }
+if (actor.keyBytes() > Limits.KEY_BYTES) {
       decline(listener, tooLarge("the key has", actor.keyBytes(), Limits.KEY_BYTES));
       return false;
     }

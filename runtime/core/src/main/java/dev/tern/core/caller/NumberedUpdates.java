@@ -389,14 +389,15 @@ final class NumberedUpdates {
         UpdateReceipt receipt = receipt(issuedAtS);
         pipeline.await(this, receipt);
         accept(it.withReceipt(receipt));
-      } else {
-        pipeline.close(id.sequence());
-        accept(answer);
-      }
+      } else { Answer told = answer instanceof Answer.InDoubt it && isTask() ? withKey(it) : answer; pipeline.close(id.sequence()); accept(told); }
     }
 
-    @Override
-    public void accept(Answer answer) {
+    private Answer withKey(Answer.InDoubt doubt) {
+      TaskKey key = new TaskKey(region, id.client(), id.sequence(), floor(), bornMs);
+      return new Answer.InDoubt(doubt.reason(), key.textFor(Objects.requireNonNull(request)));
+    }
+
+@Override public void accept(Answer answer) {
       tell(listener, answer);
     }
   }

@@ -1,5 +1,8 @@
 package dev.tern.core.effects;
 
+import dev.tern.core.CallId;
+import java.util.function.Consumer;
+import dev.tern.core.shard.TaskStorage;
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
@@ -39,10 +42,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ActorEffects {
   /** The resident actor that affairs belong to. */
-  public interface Seat {
+  public interface Seat extends TaskStarter.Records {
     LiveState live();
 
-    Location location();
+    
 
     /** Drops the running state, so that {@link #live} starts again from the saved one. */
     void revert();
@@ -91,7 +94,8 @@ public final class ActorEffects {
   private final Reminders agenda;
   private final ActorExpiry expiry;
   private final ActorTimers timers;
-  private final OwnLetters own;
+  private final ActorTasks tasks;
+private final OwnLetters own;
   private final PresenceLeases leases;
   private final ActorPresence presence;
 
@@ -118,7 +122,7 @@ public final class ActorEffects {
     this.dead = new DeadLetters(post, id);
     this.mailbag = new OutgoingLetters(post, id, activation, seat, dead, this::want);
     this.letterbox = new IncomingLetters(shard, type);
-    this.turns = new LetterRunner(shard, id, seat);
+    this.turns = new LetterRunner(post, id, seat);
     this.room =
         new TimerRoom(shard.host().budgets().ticking(), activation, isHosted ? type : null, seat);
     this.waiting = new WaitingRoom(shard.host(), activation, room::weigh, mailbag::triedAll);
@@ -126,8 +130,8 @@ public final class ActorEffects {
     this.expiry = new ActorExpiry(shard, type, id, agenda);
     this.timers = new ActorTimers(shard, activation, this::want);
     this.leases = new PresenceLeases(post, type, id, agenda);
-    this.own =
-        new OwnLetters(shard, id, seat, this, agenda, leases, expiry, mailbag, letterbox, dead);
+    this.tasks = new ActorTasks(post, id, seat, this, agenda, mailbag);
+this.own = new OwnLetters(shard, id, seat, this, agenda, leases, expiry, mailbag, letterbox, dead, tasks, turns);
     this.presence = new ActorPresence(shard, id, seat, agenda, leases, own);
     this.newTrades = () -> new ActorTrades(post, type, activation, seat, this);
   }
@@ -199,6 +203,7 @@ public final class ActorEffects {
     for (Effect effect : asked) {
       switch (effect) {
         case Send letter -> mailbag.add(letter);
+case Effect.TaskStart(Send letter) -> tasks.start(letter);
         case Reminder reminder -> {
           timers.cancel(reminder.name());
           agenda.set(reminder);
@@ -214,12 +219,14 @@ public final class ActorEffects {
         case Effect.LaterDeletion(long delayMs) -> expiry.deleteAfter(delayMs);
         case Effect.Deletion _ -> {
           shard.host().stats().add(HostStats.Event.ACTOR_DELETED);
+tasks.wakeAll();
           timers.clear();
           agenda.clear();
           leases.cleared();
           expiry.deleted();
         }
         case Effect.Clearing _ -> {
+tasks.wakeAll();
           timers.clear();
           agenda.clear();
           leases.cleared();
@@ -256,13 +263,23 @@ public final class ActorEffects {
     want();
   }
 
-  /** For an actor that an operator has deleted. Save its header next. */
-  public void erased() {
+  /** For an actor that an operator has deleted. Its sleeping tasks end here. Save its header next. */ public void erased() {
+agenda.clear();
     take(List.of(new Effect.Deletion()), seat.live());
     dispatch();
   }
 
-  /** For a deleted actor that an operator puts back. Save its header next. */
+  /** See {@link TaskStorage#awaitHeader}. */
+  public void awaitHeader(Consumer<TaskStorage.Header> then) {
+    tasks.await(then);
+    want();
+  }
+
+  public boolean isAsleep(CallId task) {
+    return tasks.isAsleep(task);
+  }
+
+/** For a deleted actor that an operator puts back. Save its header next. */
   public void revived() {
     expiry.revived();
     agenda.keepAlarm();
@@ -494,8 +511,7 @@ public final class ActorEffects {
   }
 
   /** Clears those marks and stops, because the actor is being handed over. Save its header next. */
-  public void retire() {
-    retired = true;
+  public void retire() { tasks.giveTurns(); retired = true;
     var moving = new Answer.Refused(Answer.Cause.TIMED_OUT, "the actor is moving; try again");
     letterbox.refuseAll(moving);
     presence.refuseAll(moving);
@@ -548,7 +564,8 @@ public final class ActorEffects {
       shard.schedule(pauseMs(), activation.pinned(this::want));
       return;
     }
-    boolean unsaved = mailbag.takeReplies() || rung;
+    boolean unsaved = tasks.giveTurns();
+unsaved |= mailbag.takeReplies() || rung;
     unsaved |= leases.review();
     dead.listHeld(agenda);
     unsaved |= dead.obeyOrders(mailbag::add);
@@ -567,8 +584,9 @@ public final class ActorEffects {
     unsaved |= presence.admit();
     if (!rung && !letterbox.isEmpty()) {
       if (letterbox.open(turns, seat.location().era(), this::roomBytesFor)) {
-        take(mailbag.setLettersAside(seat.live().takeEffects(), 0), seat.live());
-      }
+        take(mailbag.setLettersAside(seat.live().takeEffects(), 0), seat.live()); } else if (seat.live().hasEffects() && seat.live().version() == seat.savedVersion()) {
+// Only tasks were started, so the save would find nothing new.
+take(seat.live().takeEffects(), seat.live()); }
       unsaved = true;
     }
     if (unsaved) {

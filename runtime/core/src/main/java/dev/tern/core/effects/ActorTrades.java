@@ -295,7 +295,7 @@ final class ActorTrades implements TradingActor {
       return objection;
     }
     long roomBytes = ActorEffects.ROOM_BYTES - effects.weightBytes();
-    return new LetterRunner(shard, id(), seat)
+    return new LetterRunner(post, id(), seat)
         .runForCaller(
             new LetterRunner.Turn(
                 first, round >>> 2, part.method(), part.arguments(), player, roomBytes));

@@ -14,12 +14,10 @@ public record EffectsContext(
     Catalog catalog,
     Tern caller,
     ReminderIndex alarms,
-    PresenceHolds holds,
-    DeadLetterIndex deadLetters) {
+    PresenceHolds holds, TaskStarter tasks, DeadLetterIndex deadLetters) {
   /** For a shard that this host has just opened. */
   public EffectsContext(
-      Shard shard, Catalog catalog, Tern caller, ReminderIndex alarms, PresenceHolds holds) {
-    this(shard, catalog, caller, alarms, holds, new DeadLetterIndex());
+      Shard shard, Catalog catalog, Tern caller, ReminderIndex alarms, PresenceHolds holds, TaskStarter tasks) { this(shard, catalog, caller, alarms, holds, tasks, new DeadLetterIndex());
     shard.meta().noteExpiryTerms(catalog.types());
   }
 

@@ -142,8 +142,7 @@ final class IncomingLetters {
                   item.number(),
                   item.method(),
                   item.arguments(),
-                  item.player(),
-                  room));
+                  item.player(), room, item.otherwise()));
         }
       }
     }
@@ -157,11 +156,11 @@ final class IncomingLetters {
   boolean canOpen(int method) {
     boolean known =
         type.method(method) instanceof ActorMethod it
-            ? it.kind() == ActorMethod.Kind.UPDATE
+            ? it.kind() != ActorMethod.Kind.QUERY
             : type.hasDropped(method);
     if (!known) {
       LOG.warn(
-          "a letter awaits an update that this build of {} lacks; deploy one that has it",
+          "a letter awaits a method that this build of {} lacks; deploy one that has it",
           type.name());
     }
     return known;

@@ -1,5 +1,7 @@
 package dev.tern.core.effects;
 
+import org.jspecify.annotations.Nullable;
+import dev.tern.core.state.Effect.Send;
 import dev.tern.api.View;
 import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.ActorType;
@@ -30,17 +32,11 @@ public record LetterBatch(
   public static final int METHOD = 0;
 
   /** One letter. Numbers rise through all of a sender's letters, to whomever. */
-  record Item(long number, int method, byte[] arguments, String player) {
-    Item(long number, int method, byte[] arguments) {
-      this(number, method, arguments, "");
-    }
+  record Item(long number, int method, byte[] arguments, String player, @Nullable Send otherwise) {
+    Item(long number, int method, byte[] arguments) { this(number, method, arguments, "", null); }
 
-    /** The lowest bit beside the number says whether a player follows. */
-    static Item read(Input in) {
-      long head = in.readVarLong();
-      return new Item(
-          head >>> 1, in.readInt(), in.readBytes(), (head & 1) == 0 ? "" : in.readString());
-    }
+    /** The two bits beside the number say whether a player follows, and a fallback. */
+    static Item read(Input in) { long head = in.readVarLong(); return new Item( head >>> 2, in.readInt(), in.readBytes(), (head & 1) == 0 ? "" : in.readString(), (head & 2) == 0 ? null : Send.read(in)); }
   }
 
   /** A letter that was rejected by no decision of its receiver's. */
@@ -131,16 +127,18 @@ public record LetterBatch(
     Output out = new Output();
     from.write(out);
     out.writeVarLong(floor).writeVarLong(stampMs).writeVarLong(backlogBytes);
-    out.writeList(items, LetterBatch::write).writeVarLong(doubtfulThrough);
+    out.writeList(items, (item, _) -> write(item, type, out)).writeVarLong(doubtfulThrough);
     return Request.of(new Method(type), to.key(), out.toBytes()).withView(View.LATEST);
   }
 
-  private static void write(Item item, Output out) {
+  /** Only a task needs its fallback, since it ends after its letter is acknowledged. */
+private static void write(Item item, ActorType<?> type, Output out) {
+Send otherwise = item.otherwise() != null && LetterRunner.isTask(type, item.method()) ? item.otherwise() : null;
     boolean named = !item.player().isEmpty();
-    out.writeVarLong((item.number() << 1) | (named ? 1 : 0));
+    out.writeVarLong((item.number() << 2) | (named ? 1 : 0) | (otherwise == null ? 0 : 2));
     out.writeInt(item.method()).writeBytes(item.arguments());
     if (named) {
-      out.writeString(item.player());
-    }
+      out.writeString(item.player()); }
+if (otherwise != null) { otherwise.write(out); }
   }
 }

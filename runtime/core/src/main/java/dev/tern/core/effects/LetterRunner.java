@@ -1,5 +1,8 @@
 package dev.tern.core.effects;
 
+import dev.tern.api.spi.ActorMethod;
+import dev.tern.api.spi.ActorType;
+import dev.tern.core.state.Effect.Send;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
@@ -18,7 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Runs letters as updates of one actor. */
+/** Runs letters as updates of one actor, or starts its tasks. */
 final class LetterRunner {
   /**
    * One letter's turn.
@@ -26,9 +29,14 @@ final class LetterRunner {
    * @param number with the sender, seeds the update's random numbers
    * @param player whose call led to the letter, or empty
    * @param roomBytes how much more the actor may come to have waiting, by this turn's end
-   */
+ * @param otherwise for a letter to a task, what is sent if that is rejected
+ */
   record Turn(
-      ActorId from, long number, int method, byte[] arguments, String player, long roomBytes) {}
+      ActorId from, long number, int method, byte[] arguments, String player, long roomBytes, @Nullable Send otherwise) {
+    Turn(ActorId from, long number, int method, byte[] arguments, String player, long roomBytes) {
+      this(from, number, method, arguments, player, roomBytes, null);
+    }
+  }
 
   private record LetterOrigin(String player) implements UpdateOrigin {
     @Override
@@ -43,16 +51,21 @@ final class LetterRunner {
   private static final Answer QUARANTINED =
       new Answer.Refused(Answer.Cause.OVERLOADED, "letters like it had to be stopped; try again");
 
-  private final Shard shard;
+  private static final Answer TOO_MANY_TASKS =
+      new Answer.Refused(Answer.Cause.OVERLOADED, "too many tasks are unfinished; try again");
+
+private final EffectsContext post;
+private final Shard shard;
   private final ActorId id;
   private final ActorEffects.Seat seat;
 
   /** What the last {@link #DECLINED} stood for. */
   private Answer declined = DECLINED;
 
-  LetterRunner(Shard shard, ActorId id, ActorEffects.Seat seat) {
+  LetterRunner(EffectsContext post, ActorId id, ActorEffects.Seat seat) {
     this.id = id;
-    this.shard = shard;
+    this.post = post;
+this.shard = post.shard();
     this.seat = seat;
   }
 
@@ -101,7 +114,7 @@ final class LetterRunner {
       }
       if (answer == null) {
         live.keepEffects(turn.roomBytes());
-        answer = passes.apply(live, update(turn), originOf(turn));
+        answer = isTask(post.catalog().typeOrStandIn(id.type()), turn.method()) ? start(turn, live) : passes.apply(live, update(turn), originOf(turn));
         if (live.isDeliberate(answer)) {
           declined = answer;
           answer = DECLINED;
@@ -115,7 +128,17 @@ final class LetterRunner {
     return answers;
   }
 
-  private String callerOf(Turn turn) {
+  static boolean isTask(ActorType<?> type, int method) {
+    return type.method(method) instanceof ActorMethod it && it.kind() == ActorMethod.Kind.TASK;
+  }
+
+  private Answer start(Turn turn, LiveState live) {
+    return post.tasks().haveRoomFor(id, turn.method())
+        ? live.start(new Send(id, turn.method(), turn.arguments(), turn.otherwise(), turn.player()))
+        : TOO_MANY_TASKS;
+  }
+
+private String callerOf(Turn turn) {
     return bans().callerOf(turn.player(), turn.from(), id);
   }
 

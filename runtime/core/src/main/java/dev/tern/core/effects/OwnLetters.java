@@ -25,7 +25,7 @@ record OwnLetters(
     ActorExpiry expiry,
     OutgoingLetters mailbag,
     IncomingLetters letterbox,
-    DeadLetters dead) {
+    DeadLetters dead, ActorTasks tasks, LetterRunner turns) {
   /** It keeps a chain of reminders with no delay from spinning. */
   private static final int FIRINGS_A_TURN = 16;
 
@@ -85,7 +85,7 @@ record OwnLetters(
 
   /**
    * See {@link ActorEffects#doubt}. What repeats goes on from its next time. A deletion and the end
-   * of a presence still happen, but keep their letters back.
+   * of a presence still happen, but keep their letters back. A task wakes, and is listed.
    */
   void doubtOverdue() {
     long nowMs = wallMs();
@@ -93,7 +93,7 @@ record OwnLetters(
       if (it.phase() == Reminder.Phase.UNJOINED) {
         continue;
       }
-      if (it.letter().method() == RecordedUpdate.DELETE || PresenceLeases.isLease(it)) {
+      if (it.letter().method() == RecordedUpdate.DELETE || PresenceLeases.isLease(it) || ActorTasks.isSleeper(it)) {
         Send repeated = it.letter().with(Send.Doubt.REPEATED);
         long ranOutMs =
             it.termEndMs() == Reminder.NO_TERM && PresenceLeases.isLease(it)
@@ -113,7 +113,7 @@ record OwnLetters(
         ? withEffects(
             own,
             ONLY_THE_STATE_WENT_BACK,
-            new LetterRunner(shard, id, seat).runForCaller(turnOf(own)))
+            turns.runForCaller(turnOf(own)))
         : null;
   }
 
@@ -125,8 +125,8 @@ record OwnLetters(
     if (agenda.putOffIfEarly(due, wallMs()) || leases.extend(due)) {
       return true;
     }
-    if (due.letter().method() == RecordedUpdate.DELETE) {
-      expire(due);
+    if (ActorTasks.isSleeper(due)) { return tasks.wakeIfRoom(due); }
+if (due.letter().method() == RecordedUpdate.DELETE) { expire(due);
       return true;
     }
     if (due.phase() == Reminder.Phase.UNJOINED) {
@@ -206,13 +206,13 @@ record OwnLetters(
 
   private Answer run(Send own, long agoMs) {
     return withEffects(
-        own, agoMs, new LetterRunner(shard, id, seat).run(List.of(turnOf(own))).getFirst());
+        own, agoMs, turns.run(List.of(turnOf(own))).getFirst());
   }
 
   private LetterRunner.Turn turnOf(Send own) {
     long roomBytes = ActorEffects.UTMOST_ROOM_BYTES - effects.weightBytes();
     return new LetterRunner.Turn(
-        id, seat.live().version(), own.method(), own.arguments(), own.player(), roomBytes);
+        id, seat.live().version(), own.method(), own.arguments(), own.player(), roomBytes, own.otherwise());
   }
 
   /** The term of a lease says when it ran out, if the restore of its region found it overdue. */

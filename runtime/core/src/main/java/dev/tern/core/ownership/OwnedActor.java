@@ -458,7 +458,16 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
     clientTable.addNamed(memory.bornMs());
   }
 
-  /** Starts the usual term of what was kept for a task, which will not ask for it again. */
+  @Override
+  public void keepForTask(CallId call, StoredOutcome record) {
+    if (sequencer == null) {
+      remember(call, record);
+    } else {
+      shard.outcomes().keep(outcomeKey(call), record);
+    }
+  }
+
+/** Starts the usual term of what was kept for a task, which will not ask for it again. */
   void release(CallId call) {
     if (sequencer == null && !shard.batchFull() && clientTable.ofTasks().release(call)) {
       shard.host().stats().add(HostStats.Event.OUTCOME_RELEASED);

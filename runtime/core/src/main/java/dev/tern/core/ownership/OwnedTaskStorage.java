@@ -1,5 +1,6 @@
 package dev.tern.core.ownership;
 
+import dev.tern.core.effects.ActorEffects;
 import dev.tern.core.CallId;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.shard.CallAttempt;
@@ -120,5 +121,18 @@ final class OwnedTaskStorage implements TaskStorage {
       home.moveDelay().remove();
     }
     unpin.run();
+  }
+
+  @Override
+  public boolean awaitHeader(Consumer<Header> then) {
+    if (isCurrent()) {
+      resident.openAffairs().awaitHeader(then);
+    }
+    return true;
+  }
+
+  @Override
+  public boolean isAsleep(CallId task) {
+    return resident.affairs() instanceof ActorEffects it && it.isAsleep(task);
   }
 }

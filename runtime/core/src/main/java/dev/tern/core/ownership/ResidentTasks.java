@@ -1,5 +1,6 @@
 package dev.tern.core.ownership;
 
+import dev.tern.core.effects.TaskStarter;
 import dev.tern.core.ActorId;
 import dev.tern.core.shard.CallAttempt;
 import dev.tern.core.shard.TaskStorage;
@@ -10,7 +11,7 @@ import java.util.function.Supplier;
  * What runs the tasks of the actors that this region owns. Each unfinished one has a mark in its
  * actor's outbox, which goes along with the actor.
  */
-public interface ResidentTasks {
+public interface ResidentTasks extends TaskStarter {
   /** Takes the call of a task whose actor is here, and may have been deleted. */
   void call(CallAttempt attempt, boolean actorDeleted, Supplier<TaskStorage> storage);
 

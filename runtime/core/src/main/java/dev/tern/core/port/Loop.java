@@ -75,8 +75,11 @@ public interface Loop {
   /** Has what is held for clients leave at the end of this turn. */
   default void releaseAnswers() {}
 
-  /** Starts work that may block on another thread, and returns false if there is no room for it. */
-  default boolean offload(Runnable work) {
+  /**
+   * Starts work that may block on another thread, and returns false if there is no room for it. No
+   * one {@code kind} of work takes all the room.
+   */
+  default boolean offload(Object kind, Runnable work) {
     return false;
   }
 

@@ -1,5 +1,6 @@
 package dev.tern.core.shard;
 
+import dev.tern.core.state.Effect;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
 import java.util.function.Consumer;
@@ -7,7 +8,29 @@ import org.jspecify.annotations.Nullable;
 
 /** Where one run of a task keeps its records, among the memories of its actor. */
 public interface TaskStorage {
-  /** Finds a record, which may be unconfirmed. */
+  /** What a task can leave with its actor, which is saved in the same batch. */
+  interface Header {
+    /** Keeps a task until a time, or returns false if there is no room for it. */
+    boolean keepAsleep(CallId task, int method, long wakeMs, byte[] packed);
+
+    /** Sends the fallback of a letter whose task was rejected, or keeps one that {@code failed}. */
+    void rejected(Effect.Send letter, boolean failed);
+  }
+
+  /**
+   * Passes on the actor's header in a later turn, unless the actor leaves first. Returns false if
+   * these records lie beside a copy, which has none.
+   */
+  default boolean awaitHeader(Consumer<Header> then) {
+    return false;
+  }
+
+  /** Whether the header keeps this task, which then has no records. */
+  default boolean isAsleep(CallId task) {
+    return false;
+  }
+
+/** Finds a record, which may be unconfirmed. */
   void recall(CallId id, Consumer<@Nullable StoredOutcome> then);
 
   /** The same, and follows what is kept there later. The caller must close the lookup. */

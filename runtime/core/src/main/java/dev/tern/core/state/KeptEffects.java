@@ -59,7 +59,12 @@ final class KeptEffects {
     return taken;
   }
 
-  /** Takes what a turn has asked for, or returns why its update must be refused. */
+  void add(Effect.TaskStart start) {
+    effects = effects.isEmpty() ? new ArrayList<>() : effects;
+    effects.add(start);
+  }
+
+/** Takes what a turn has asked for, or returns why its update must be refused. */
   @Nullable Answer keep(List<Effect> asked, TurnContext context) {
     Answer objection = origin.objectionToEffects();
     return objection != null || add(asked, context) ? objection : LiveState.TOO_MANY_EFFECTS;

@@ -172,7 +172,16 @@ public final class LiveState {
     return answer == object.declined() || answer == WAS_DELETED;
   }
 
-  public boolean hasEffects() {
+  /** Gives a letter to a task its turn, which changes no state. */
+  public Answer start(Effect.Send letter) {
+    if (deleted()) {
+      return WAS_DELETED;
+    }
+    effects.add(new Effect.TaskStart(letter));
+    return new Answer.Confirmed(version, StoredState.NO_BYTES);
+  }
+
+public boolean hasEffects() {
     return effects.count() > 0;
   }
 

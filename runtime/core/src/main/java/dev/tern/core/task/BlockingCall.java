@@ -1,5 +1,7 @@
 package dev.tern.core.task;
 
+import dev.tern.api.GaveUp;
+import java.util.List;
 import dev.tern.api.Rejected;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
@@ -26,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * other can go on. Disk formats up to 7 logged no bytes, and such work is done again.
  */
 final class BlockingCall<T> {
-  private static final String NO_ROOM = "too much blocking work is under way";
+  private static final String NO_ROOM = "too much of this blocking work is under way";
 
   private record Ending(@Nullable Object result, @Nullable Throwable thrown, Answer answer) {}
 
@@ -35,14 +37,16 @@ final class BlockingCall<T> {
   private final ClassLoader application;
   private final TaskFailures failures;
   private final KnownWork<T> work;
-  private @Nullable Ending ending;
+  /** Whether any exception is its last word, as a {@link GaveUp}. */
+private final boolean isOneAttempt;
+
+private @Nullable Ending ending;
 
   BlockingCall(
       Loop loop,
       ClassLoader application,
       TaskFailures failures,
-      Callable<T> work,
-      CompletableFuture<T> future) {
+      Callable<T> work, boolean isOneAttempt, CompletableFuture<T> future) { this.isOneAttempt = isOneAttempt;
     this.future = future;
     this.loop = loop;
     this.application = application;
@@ -62,10 +66,10 @@ final class BlockingCall<T> {
             Ending last = lastWord();
             loop.execute(() -> end.accept(last));
           } catch (Throwable e) {
-            loop.execute(() -> end.accept(failure(e, failures.report(e, true))));
+            loop.execute(() -> end.accept(threw(e)));
           }
         };
-    if (!loop.offload(errand)) {
+    if (!loop.offload(List.of(failures.first().call().method(), work.site()), errand)) {
       loop.execute(() -> end.accept(failure(new IllegalStateException(NO_ROOM), NO_ROOM)));
     }
   }
@@ -145,7 +149,12 @@ final class BlockingCall<T> {
             0, out.writeBytes(ExceptionBytes.write(thrown, application)).toBytes()));
   }
 
-  private static Ending failure(Throwable thrown, String reason) {
+  private Ending threw(Throwable thrown) {
+    String reason = failures.report(thrown, true);
+    return isOneAttempt ? rejected(new GaveUp(reason)) : failure(thrown, reason);
+  }
+
+private static Ending failure(Throwable thrown, String reason) {
     return new Ending(null, thrown, new Answer.InDoubt(reason));
   }
 

@@ -1,5 +1,6 @@
 package dev.tern.core.task;
 
+import dev.tern.api.Retry;
 import dev.tern.api.TaskContext;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
@@ -33,7 +34,21 @@ record LimitedContext(TaskCalls code, long limitMs) implements TaskContext {
 
   @Override
   public <T> CompletableFuture<T> blocking(Callable<T> work) {
-    return code.blocking(work, limitMs);
+    return code.blocking(work, limitMs, false); }
+
+  @Override
+  public <T> CompletableFuture<T> blocking(Retry policy, Callable<T> work) {
+    return code.clock().retry(policy, () -> code.blocking(work, limitMs, true));
+  }
+
+  @Override
+  public CompletableFuture<Instant> sleep(Duration time) {
+    return code.clock().sleep(time);
+  }
+
+  @Override
+  public CompletableFuture<Instant> sleepUntil(Instant time) {
+    return code.clock().sleepUntil(time);
   }
 
   @Override

@@ -71,22 +71,24 @@ final class OpenCalls {
   }
 
   boolean hasWork() {
-    return hasHadWork && any(it -> it.kind == Kind.BLOCKING);
+    return hasHadWork && any(it -> it.kind == Kind.BLOCKING || it.leadsToWork);
   }
 
   boolean hasWorkUnderWay() {
     return hasHadWork && any(it -> it.kind == Kind.BLOCKING && it.underWay());
   }
 
-  /** Whether only another run can bring an answer. */
-  boolean areAllHeldUp() {
-    return !byNumber.isEmpty() && !any(it -> it.underWay() || it.state == State.PAUSED);
+  /** Whether only another run can bring an answer. That run takes over the sleeps. */ boolean areAllHeldUp() { return any(it -> !it.isSleep()) && !any(it -> it.isSleep() ? it.wakeMs == TaskCall.AT_ONCE : it.underWay() || it.state == State.PAUSED); }
+
+  /** When the first sleep ends, if the code waits for nothing else. Otherwise at once. */
+  long idleUntilMs() {
+    return any(it -> !it.isSleep()) ? TaskCall.AT_ONCE : all().stream().mapToLong(it -> it.wakeMs).min().orElse(TaskCall.AT_ONCE);
   }
 
   /** The failed call that such a run ends for: one that needs mending, if there is any. */
   @Nullable TaskCall worstFailure() {
     return all().stream()
-        .filter(it -> it.state != State.STRANDED)
+        .filter(it -> it.state != State.STRANDED && !it.isSleep())
         .min(Comparator.comparing(it -> UnfinishedTaskAnswers.willPass(it.whyHeldUp())))
         .orElse(null);
   }

@@ -23,6 +23,8 @@ final class RunCloser {
   private final List<CallAttempt> attempts = new ArrayList<>(1);
   private @Nullable CallAttempt latest;
   private boolean closed;
+private boolean hasAnsweredAhead;
+private long sleepMs;
 
   RunCloser(HostStats stats, TaskLog log, StepWriter nextStep, Consumer<RunEnding> onEnd) {
     this.stats = stats;
@@ -65,13 +67,25 @@ final class RunCloser {
     close(it -> it.answerAfterCommit(answer), causeOf(answer), reasonOf(answer));
   }
 
-  boolean hasCallers() {
+  /** For a task whose log holds all that it has done, and that has nothing to do for so long. */
+  void sleep(long forMs) {
+    sleepMs = forMs;
+    answer(UnfinishedTaskAnswers.ASLEEP, Cause.WAITING, "");
+  }
+
+  /** Whether a caller still waits for the outcome, or has had it. */
+  boolean isHeard() {
+    return hasAnsweredAhead || (!log.hasNoCaller() && attempts.stream().anyMatch(it -> !it.answered()));
+  }
+
+boolean hasCallers() {
     return !attempts.isEmpty();
   }
 
   /** Tells those who wait an outcome that follows from the log, while the run goes on. */
   void answerAhead(Answer outcome) {
-    attempts.forEach(it -> it.answerAfterCommit(outcome));
+    hasAnsweredAhead |= isHeard();
+attempts.forEach(it -> it.answerAfterCommit(outcome));
     attempts.clear();
   }
 
@@ -91,7 +105,7 @@ final class RunCloser {
   private void close(Consumer<CallAttempt> tell, Cause cause, String reason) {
     if (!closed) {
       closed = true;
-      onEnd.accept(new RunEnding(cause, reason, nextStep.hasProgressed()));
+      onEnd.accept(new RunEnding(cause, reason, nextStep.hasProgressed() || sleepMs > 0, sleepMs));
       attempts.forEach(tell);
       log.release();
     }

@@ -4,8 +4,8 @@ package dev.tern.core.task;
  * How one run of a task ended, which matters if the task still has no outcome.
  *
  * @param progressed whether the run logged a step
- */
-record RunEnding(Cause cause, String reason, boolean progressed) {
+ * @param sleepMs for how long the task has nothing to do, or 0
+ */ record RunEnding(Cause cause, String reason, boolean progressed, long sleepMs) {
   enum Cause {
     /** Something was out of reach, full or moving, and that passes by itself. */
     WAITING,

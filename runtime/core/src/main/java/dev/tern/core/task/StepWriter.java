@@ -23,6 +23,9 @@ final class StepWriter {
 
   private int loggedCalls;
 
+/** The number of the latest sleep. No crash may start it afresh, so it needs a step. */
+private int lastSleep = -1;
+
   /** Whether a later run must know what has happened since, as when work has ended. */
   private boolean mustWrite;
 
@@ -46,7 +49,7 @@ final class StepWriter {
   }
 
   boolean isDue() {
-    return !calls.isEmpty() || mustWrite;
+    return !calls.isEmpty() || mustWrite || lastSleep >= loggedCalls;
   }
 
   /** Has the next step logged at once, if the code has been told anything since the last. */
@@ -56,11 +59,9 @@ final class StepWriter {
 
   void asked(TaskCall call) {
     if (call.kind != Kind.READ) {
-      calls.add(call);
-    }
-  }
+      calls.add(call); } else if (call.wakeMs > TaskCall.AT_ONCE) { lastSleep = Math.max(lastSleep, call.number); } }
 
-  /** A read's time limit counts across runs only once a step has that read. */
+/** A read's time limit counts across runs only once a step has that read. */
   void keepTimeOf(TaskCall call) {
     mustWrite |= call.number >= loggedCalls && log.hasSteps();
   }

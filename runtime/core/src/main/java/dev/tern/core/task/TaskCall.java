@@ -23,8 +23,13 @@ final class TaskCall {
 
   static final long NO_LIMIT = Long.MAX_VALUE;
 
+/** When a sleep ends that is only a look at the clock. */
+static final long AT_ONCE = 0;
+
+private static final long NO_SLEEP = -1;
+
   enum Kind {
-    /** A query, or an inquiry after a receipt. It alone may leave before it is in the log. */
+    /** A query, a sleep or an inquiry after a receipt. It alone may leave before it is in the log. */
     READ,
     BLOCKING,
     /** An update or another task, whose id holds in every region. */
@@ -76,7 +81,13 @@ final class TaskCall {
 
   long askedMs;
 
-  /** How often it has failed in this run, if it has a limit. */
+  /** For a sleep, when it ends on the region's clock. */
+long wakeMs = NO_SLEEP;
+
+/** Whether it is the pause before another attempt at work. */
+boolean leadsToWork;
+
+/** How often it has failed in this run, if it has a limit. */
   int failures;
 
   /** Whether it asks after a receipt. */
@@ -179,7 +190,9 @@ final class TaskCall {
     return updates() && (state == State.FAILED || state == State.PAUSED);
   }
 
-  boolean isTimed() {
+  boolean isSleep() { return wakeMs != NO_SLEEP; }
+
+boolean isTimed() {
     return limitMs != NO_LIMIT;
   }
 

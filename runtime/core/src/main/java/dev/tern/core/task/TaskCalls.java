@@ -1,5 +1,6 @@
 package dev.tern.core.task;
 
+import java.util.function.LongConsumer;
 import dev.tern.api.Instances;
 import dev.tern.api.Services;
 import dev.tern.api.TaskContext;
@@ -57,7 +58,8 @@ final class TaskCalls {
   private final Catalog catalog;
   private final CallNumbers numbers = new CallNumbers();
   private final TaskStages stages = new TaskStages();
-  private int piecesOfWork;
+  private @Nullable TaskClock clock;
+private int piecesOfWork;
 
   /** Null unless the task began under disk format 6 or older. */
   private @Nullable EarlierFingerprints earlier;
@@ -116,14 +118,21 @@ final class TaskCalls {
     return numbers;
   }
 
-  TaskStages stages() {
+  TaskClock clock() {
+    if (clock == null) {
+      clock = new TaskClock(this, log);
+    }
+    return clock;
+  }
+
+TaskStages stages() {
     return stages;
   }
 
   /** Call this before the code starts, with the steps that it is to be told again. */
   void expect(List<TaskStep> steps) {
     numbers.expect(steps);
-    if (!steps.isEmpty() && steps.getFirst().digest() == null) {
+    if (!steps.isEmpty() && steps.getFirst().predatesDigests()) {
       earlier = new EarlierFingerprints(catalog, fingerprint);
     }
   }
@@ -308,9 +317,9 @@ final class TaskCalls {
     read(content, false, limitMs, then -> caller.inquire(receipt, then), listener);
   }
 
-  <T> CompletableFuture<T> blocking(Callable<T> work, long limitMs) {
+  <T> CompletableFuture<T> blocking(Callable<T> work, long limitMs, boolean isOneAttempt) {
     BlockingCall<T> blocking =
-        new BlockingCall<>(loop, application, failures, work, stages.create());
+        new BlockingCall<>(loop, application, failures, work, isOneAttempt, stages.create());
     piecesOfWork++;
     TaskCall asked =
         number(
@@ -324,7 +333,22 @@ final class TaskCalls {
     return blocking.future;
   }
 
-  /**
+  /** Tells the time once it is {@code wakeMs}. If work is to follow, the task's end waits. */
+  void sleep(long wakeMs, boolean leadsToWork, LongConsumer then) {
+    Consumer<Answer> listener =
+        answer -> {
+          log.woke(TaskClock.timeIn(answer));
+          then.accept(TaskClock.timeIn(answer));
+        };
+    CallContent content = new CallContent(Kind.READ, new Output().writeBoolean(wakeMs == TaskCall.AT_ONCE), null);
+    TaskCall asked = number(content, TaskCall.NO_LIMIT, (_, _) -> {}, listener, _ -> {});
+    asked.staysHome = true;
+    asked.wakeMs = wakeMs;
+    asked.leadsToWork = leadsToWork;
+    onCall.accept(asked);
+  }
+
+/**
    * A tentative update may outlive the task, and so must not depend on the floor of the task's
    * caller. Another task must know that it may be a repeat, whichever run sends it, and its log
    * must move with its actor. So both of these have {@code named} ids.

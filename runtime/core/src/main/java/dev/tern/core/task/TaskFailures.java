@@ -30,7 +30,7 @@ record TaskFailures(Shard shard, CallAttempt first) {
   private static final int MOST_CAUSES = 32;
 
   /** It is not invalid, for that would say that nothing has changed. */
-  private static final Answer RESULT_TOO_LARGE =
+  private static final Answer.Rejected RESULT_TOO_LARGE =
       new Answer.Rejected(
           "the task's updates stand, but its result passes %d bytes; return less"
               .formatted(Limits.RESULT_BYTES),
@@ -46,7 +46,11 @@ record TaskFailures(Shard shard, CallAttempt first) {
         : outcome;
   }
 
-  Answer malformed(Malformed e) {
+  static boolean isOnlyTooLarge(Answer outcome) {
+    return outcome instanceof Answer.Rejected it && it.reason().equals(RESULT_TOO_LARGE.reason());
+  }
+
+Answer malformed(Malformed e) {
     if (e.getCause() != null) {
       report(e, true);
     }

@@ -1,5 +1,7 @@
 package dev.tern.core.task;
 
+import dev.tern.core.CallId;
+import dev.tern.core.state.Effect;
 import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.Answer;
 import dev.tern.core.ActorId;
@@ -32,6 +34,9 @@ public final class TaskFinisher implements ResidentTasks {
   private static final int RUNS_A_TURN = 8;
 
   private static final long TURN_EVERY_MS = 100;
+
+/** A task that sleeps with its mark must renew its log. */
+private static final long LONGEST_SLEEP_MS = 86_400_000;
 
   private static final String METHOD_MISSING =
       "this build lacks the task's type or method; deploy one that has it";
@@ -77,7 +82,38 @@ public final class TaskFinisher implements ResidentTasks {
   }
 
   @Override
-  public boolean restore(byte[] entry) {
+  public boolean haveRoomFor(ActorId actor, int method) {
+    return marks.haveRoomFor(new TaskName(actor, 0, CallId.NONE), method, false);
+  }
+
+  @Override
+  public void start(Effect.Send letter, Records records) {
+    count(HostStats.Event.TASK_STARTED_BY_LETTER);
+    takeUp(TaskLog.beginningOf(shard, letter, records.location().generation()), 0, false, records);
+  }
+
+  @Override
+  public void wake(byte[] packed, long lateMs, boolean mayHaveWoken, Records records) {
+    count(HostStats.Event.TASK_WOKEN);
+    takeUp(PackedTask.of(packed), lateMs, mayHaveWoken, records);
+  }
+
+  /** Its first run does not queue behind retries, unless the host is short of room. */
+  private void takeUp(PackedTask packed, long lateMs, boolean mayHaveWoken, Records records) {
+    packed.unpack(shard, lateMs, mayHaveWoken, records);
+    MarkedTask task = marks.put(packed.mark());
+    shard.schedule(
+        0,
+        () -> {
+          if (!shardIsFit()) {
+            schedule(task, 0);
+          } else if (isMarked(task)) {
+            findStorage(task);
+          }
+        });
+  }
+
+@Override public boolean restore(byte[] entry) {
     if (TaskMark.isOne(entry)) {
       MarkedTask task = marks.restore(TaskMark.of(entry));
       long pauseMs = task.restored();
@@ -149,9 +185,7 @@ public final class TaskFinisher implements ResidentTasks {
 
   private void ended(MarkedTask task, RunEnding ending, boolean ofShard) {
     task.ended(ending, ofShard);
-    list(task);
-    postpone(task);
-  }
+    list(task); if (ending.sleepMs() > 0) { schedule(task, Math.min(ending.sleepMs(), LONGEST_SLEEP_MS)); } else { postpone(task); } }
 
   private void list(MarkedTask task) {
     if (task.trouble() == null) {
@@ -234,7 +268,7 @@ public final class TaskFinisher implements ResidentTasks {
     } else if (method == null || method.kind() != ActorMethod.Kind.TASK || arguments == null) {
       storage.release();
       String reason = arguments == null ? UnfinishedTaskAnswers.LOG_GONE.reason() : METHOD_MISSING;
-      ended(task, new RunEnding(RunEnding.Cause.FAULT, reason, false), true);
+      ended(task, new RunEnding(RunEnding.Cause.FAULT, reason, false, 0), true);
     } else {
       CallAttempt unheard = new CallAttempt(task.mark.toCall(arguments), method, _ -> false, null);
       unheard.enter(shard);

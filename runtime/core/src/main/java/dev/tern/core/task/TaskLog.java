@@ -1,5 +1,10 @@
 package dev.tern.core.task;
 
+import java.util.function.BiConsumer;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import dev.tern.core.state.StoredState;
+import dev.tern.core.state.Effect.Send;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
@@ -46,7 +51,10 @@ final class TaskLog {
   /** Added instead if it has {@linkplain TaskStep#onlyOutcomes only outcomes}. */
   private static final int ONLY_OUTCOMES = 0x20;
 
-  /** What the first run drew or read, and every later run takes over. */
+  /** Added to that, for the first step of a task that a letter started. The letter follows. */
+  private static final int HAS_LETTER = 0x10;
+
+/** What the first run drew or read, and every later run takes over. */
   private record Origin(long seed, long wallMs, int birthRegion) {}
 
   /** What a task's updates have had since it began, and so must go on with. On disk by ordinal. */
@@ -72,6 +80,9 @@ final class TaskLog {
   private final TaskOutcomeLocation outcomePlace;
   private final List<TaskStep> earlier = new ArrayList<>(0);
 
+/** The steps as they are stored. */
+private final Map<CallId, StoredOutcome> records = new LinkedHashMap<>(2);
+
   /** A run may outlast a restore, which then may have undone what it did at first. */
   private final int beganInEra;
 
@@ -80,6 +91,12 @@ final class TaskLog {
 
   private Origin origin;
   private int length;
+
+/** When the code was last told the time, or 0. Its updates bear that day. */
+private long wokeMs;
+
+/** What started the task, if no caller did. Its arguments are left out. */
+private @Nullable Send letter;
 
   /** How many of the {@link #earlier} steps are from before the latest restore. */
   private int outlivedRestore;
@@ -140,7 +157,83 @@ final class TaskLog {
                     : null));
   }
 
-  /** Reads what earlier runs left, and passes on the task's answer if that is settled. */
+  /** Returns the records with which a letter's task begins. They say nothing of its calls. */
+  static PackedTask beginningOf(Shard shard, Send letter, long generation) {
+    HostContext host = shard.host();
+    long wallMs = host.regionClock().nowMs();
+    int region = host.cluster().region();
+    Output out = new Output().writeLong(host.loop().random().nextLong()).writeLong(wallMs);
+    out.writeVarLong(Caller.birthRegion(region, host.cluster().topology()));
+    TaskStep.ofOutcomes(List.of(), new InDoubtUpdate(region, generation, shard.clockS()))
+        .write(out, host.wallClocks().now());
+    out.writeByte(Vintage.QUICK_ARRAYS.ordinal() | ONLY_OUTCOMES | HAS_LETTER);
+    withArguments(letter, StoredState.NO_BYTES).write(out);
+    TaskName name = new TaskName(letter.to(), 0, CallId.namedOrRandom(null, host.loop().random()));
+    Map<CallId, StoredOutcome> records = new LinkedHashMap<>(2);
+    BiConsumer<Integer, byte[]> add =
+        (index, value) ->
+            records.put(
+                recordId(name.id(), 0, index),
+                new StoredOutcome(0, letter.method(), new Answer.Confirmed(0, value), 0, Term.LASTING));
+    add.accept(0, out.toBytes());
+    boolean large = letter.arguments().length > TaskMark.MOST_ARGUMENT_BYTES;
+    if (large) {
+      add.accept(ARGUMENTS, letter.arguments());
+    }
+    byte[] inMark = large ? null : letter.arguments();
+    long dateMs = shard.forgotten().dateMs();
+    return new PackedTask(
+        new TaskMark(name, letter.method(), 0, letter.player(), dateMs, wallMs, inMark, 0), records);
+  }
+
+  private static Send withArguments(Send it, byte[] arguments) {
+    return new Send(it.to(), it.method(), arguments, it.otherwise(), it.player());
+  }
+
+  /** Null if a caller started the task. */
+  @Nullable Send letter() {
+    return letter == null ? null : withArguments(letter, call.arguments());
+  }
+
+  /**
+   * Moves the task into its actor's header, or returns false if that has no room. It must have no
+   * call open but sleeps.
+   */
+  boolean putAway(TaskStorage.Header header, long wakeMs) {
+    PackedTask packed = packed();
+    if (!header.keepAsleep(call.id(), call.method(), wakeMs, packed.toBytes())) {
+      return false;
+    }
+    unmark();
+    packed.records().keySet().forEach(storage::delete);
+    return true;
+  }
+
+  /** For a task that sleeps where it is: starts the terms of its records afresh, now and then. */
+  void renew() {
+    if (records.values().stream().anyMatch(it -> it.ageS(shard.clockS()) > FINISHABLE_FOR_S / 8)) {
+      packed().records().forEach((id, it) -> storage.keep(id, PackedTask.renewed(shard, it, it.era(), 0)));
+    }
+  }
+
+  private PackedTask packed() {
+    Map<CallId, StoredOutcome> all = new LinkedHashMap<>(records);
+    if (hasLargeArguments()) {
+      all.put(recordId(call.id(), 0, ARGUMENTS), recordOf(new Answer.Confirmed(0, call.arguments()), Term.LASTING));
+    }
+    return new PackedTask(newMark(), all);
+  }
+
+  /** See {@link TaskStorage#awaitHeader}. */
+  boolean awaitHeader(Consumer<TaskStorage.Header> then) {
+    return storage.awaitHeader(then);
+  }
+
+  void woke(long wallMs) {
+    wokeMs = wallMs;
+  }
+
+/** Reads what earlier runs left, and passes on the task's answer if that is settled. */
   void load(Consumer<@Nullable Answer> then) {
     outcomePlace.recall(
         found -> {
@@ -204,7 +297,7 @@ final class TaskLog {
     if (!takesWrites()) {
       return false;
     }
-    keep(stepId(index), new Answer.Confirmed(0, out.toBytes()), term);
+    records.put(stepId(index), keep(stepId(index), new Answer.Confirmed(0, out.toBytes()), term));
     if (index == 0) {
       putMark();
     }
@@ -217,11 +310,11 @@ final class TaskLog {
    * As {@link #append}, for the outcome, which takes the place of the steps. It has to outlast any
    * that lie in a region which the actor has left, for they may come back.
    */
-  boolean finish(Answer outcome) {
+  boolean finish(Answer outcome, boolean isHeard) {
     boolean moved =
         !earlier.isEmpty() && earlier.getFirst().sent().generation() != storage.generation();
     // The caller was told to retry, and may do so for days.
-    boolean unheard = noCaller && call.id().named();
+    boolean unheard = !isHeard && letter == null;
     if (!keepOutcome(outcome, moved || unheard ? Term.LASTING : Term.USUAL)) {
       return false;
     }
@@ -363,7 +456,7 @@ final class TaskLog {
     CallId child = id.withClient(id.client() ^ origin.seed()).child(call.actor(), ordinal);
     // A task that began under disk format 3 goes on under the ids that it had there.
     boolean old = !earlier.isEmpty() && earlier.getFirst().sent().generation() == 0;
-    int day = vintage.compareTo(Vintage.HOLDS_AND_DAYS) >= 0 ? CallId.dayAt(origin.wallMs()) : 0;
+    int day = vintage.compareTo(Vintage.HOLDS_AND_DAYS) >= 0 ? CallId.dayAt(Math.max(origin.wallMs(), wokeMs)) : 0;
     return old || numbersUpdates() ? child : child.asAwaited(day);
   }
 
@@ -380,7 +473,8 @@ final class TaskLog {
           Answer found = outlived ? memory.answerTo(call) : answerFrom(memory);
           if (found instanceof Answer.Confirmed stored) {
             Input in = new Input(Objects.requireNonNull(stored.result()));
-            if (length++ == 0) {
+            records.put(stepId(length), memory);
+if (length++ == 0) {
               origin = new Origin(in.readLong(), in.readLong(), in.readVarInt());
             }
             long ageS = memory.ageS(shard.clockS());
@@ -396,7 +490,8 @@ final class TaskLog {
             TaskStep step =
                 TaskStep.read(in, shard.clockS(), ageS, shard.host().wallClocks().now());
             int marked = in.remaining() > 0 ? in.readByte() : Vintage.NO_HOLDS.ordinal();
-            vintage = Vintage.ALL[marked & ~(HAS_DIGEST | ONLY_OUTCOMES)];
+            vintage = Vintage.ALL[marked & ~(HAS_DIGEST | ONLY_OUTCOMES | HAS_LETTER)];
+letter = (marked & HAS_LETTER) != 0 ? Send.read(in) : letter;
             if ((marked & HAS_DIGEST) != 0) {
               step = step.withDigest(CallsDigest.read(in));
             } else if ((marked & ONLY_OUTCOMES) != 0) {
@@ -405,7 +500,7 @@ final class TaskLog {
             floor = in.remaining() > 0 ? in.readVarLong() : call.floor();
             earlier.add(step);
             outlivedRestore = outlived ? length : outlivedRestore;
-            if (outlived && earlier.getFirst().digest() == null) {
+            if (outlived && earlier.getFirst().predatesDigests()) {
               // An earlier release finished no such task, so it may have been mended by hand.
               then.accept(outdated());
               return;
@@ -479,11 +574,9 @@ final class TaskLog {
       Answer arguments = new Answer.Confirmed(0, call.arguments());
       keep(recordId(call.id(), 0, ARGUMENTS), arguments, Term.LASTING);
     }
-    byte[] inMark = hasLargeArguments() ? null : call.arguments();
-    marks.put(
-        new TaskMark(
-            name, call.method(), call.floor(), caller, bornMs(), origin.wallMs(), inMark, 0));
-  }
+    marks.put(newMark()); }
+
+private TaskMark newMark() { byte[] inMark = hasLargeArguments() ? null : call.arguments(); return new TaskMark( name, call.method(), call.floor(), caller, bornMs(), origin.wallMs(), inMark, 0); }
 
   private boolean hasLargeArguments() {
     return call.arguments().length > TaskMark.MOST_ARGUMENT_BYTES;
@@ -493,11 +586,9 @@ final class TaskLog {
     return !shard.batchFull() && storage.isCurrent();
   }
 
-  private void keep(CallId id, Answer value, Term term) {
-    storage.keep(
-        id,
-        new StoredOutcome(shard.clockS(), call.method(), value, beganInEra, term).bornAt(bornMs()));
-  }
+  private StoredOutcome keep(CallId id, Answer value, Term term) { StoredOutcome record = recordOf(value, term); storage.keep(id, record); return record; }
+
+private StoredOutcome recordOf(Answer value, Term term) { return new StoredOutcome(shard.clockS(), call.method(), value, beganInEra, term).bornAt(bornMs()); }
 
   private long bornMs() {
     return Math.max(call.bornMs(), runDateMs);

@@ -32,10 +32,14 @@ final class TaskMarks {
     long weightBytes;
   }
 
-  private final Shard shard;
+  private record Method(int type, int id) {}
+
+private final Shard shard;
   private final BudgetShare memory;
   private final Map<ActorId, OfActor> byActor = new HashMap<>(0);
   private final Set<MarkedTask> stuck = new LinkedHashSet<>(0);
+private final Map<Method, Integer> countByMethod = new HashMap<>(0);
+private int count;
 
   TaskMarks(Shard shard) {
     this.shard = shard;
@@ -47,16 +51,22 @@ final class TaskMarks {
   }
 
   /** A {@code nested} task has more room, since those that fill it may be waiting for this one. */
-  boolean haveRoomFor(TaskName name, boolean nested) {
+  boolean haveRoomFor(TaskName name, int method, boolean nested) {
     long ofActorBytes = byActor.get(name.actor()) instanceof OfActor it ? it.weightBytes : 0;
     if (get(name) != null || (nested && ofActorBytes < 2 * ROOM_BYTES)) {
       return true;
     }
     ByteBudget ofHost = shard.host().budgets().taskMarks();
-    return !ofHost.exceeded() && ofActorBytes < (ofHost.halfUsed() ? MODEST_BYTES : ROOM_BYTES);
+    return !ofHost.exceeded() && !crowdsOutOthers(new Method(name.actor().type(), method), ofHost) && ofActorBytes < (ofHost.halfUsed() ? MODEST_BYTES : ROOM_BYTES);
   }
 
-  void discard() {
+  /** The last eighth of the room is not for a method that has most of this shard's marks. */
+  private boolean crowdsOutOthers(Method method, ByteBudget ofHost) {
+    return ofHost.usedBytes() > ofHost.limitBytes() / 8 * 7
+        && 2 * countByMethod.getOrDefault(method, 0) > count;
+  }
+
+void discard() {
     memory.end();
   }
 
@@ -89,6 +99,7 @@ final class TaskMarks {
     OfActor all = byActor.computeIfAbsent(mark.name().actor(), _ -> new OfActor());
     all.tasks.put(mark.name(), task);
     all.weightBytes += mark.weightBytes();
+count(mark, 1);
     memory.take(mark.weightBytes() + HEAP_OVERHEAD_BYTES);
     return task;
   }
@@ -108,12 +119,18 @@ final class TaskMarks {
     return stuck;
   }
 
-  private boolean forget(TaskName name) {
+  private void count(TaskMark mark, int change) {
+    count += change;
+    countByMethod.merge(new Method(mark.name().actor().type(), mark.method()), change, Integer::sum);
+  }
+
+private boolean forget(TaskName name) {
     if (!(byActor.get(name.actor()) instanceof OfActor all
         && all.tasks.remove(name) instanceof MarkedTask task)) {
       return false;
     }
     all.weightBytes -= task.mark.weightBytes();
+count(task.mark, -1);
     memory.take(-task.mark.weightBytes() - HEAP_OVERHEAD_BYTES);
     stuck.remove(task);
     if (all.tasks.isEmpty()) {

@@ -1,5 +1,7 @@
 package dev.tern.core.task;
 
+import dev.tern.core.shard.TaskStorage;
+import dev.tern.core.state.Effect.Send;
 import static dev.tern.core.task.UnfinishedTaskAnswers.CUT_SHORT;
 import static dev.tern.core.task.UnfinishedTaskAnswers.DIVERGED;
 import static dev.tern.core.task.UnfinishedTaskAnswers.QUARANTINED;
@@ -46,7 +48,10 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run, TimeLimits.Run {
   /** Any later, an update that another run of the task made may have been forgotten. */
   private static final long LONGEST_RUN_MS = 3 * 60_000;
 
-  private final Shard shard;
+  /** A task that has nothing to do for so long leaves memory. */
+  private static final long SHORTEST_ABSENCE_MS = 10_000;
+
+private final Shard shard;
   private final CallAttempt first;
   private final ActorType<?> type;
   private final TaskFailures failures;
@@ -66,6 +71,10 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run, TimeLimits.Run {
   private RunPhase phase = new Replaying();
   private boolean hasReadLog;
   private boolean advancing;
+private boolean awaitsHeader;
+
+/** Null except within a turn of the actor. */
+private TaskStorage.@Nullable Header header;
   private @Nullable CompletableFuture<byte[]> running;
 
   TaskRun(
@@ -183,8 +192,7 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run, TimeLimits.Run {
       if (LiveState.awaitsBuild(e, type, shard.host().deployed())) {
         closer.refuse(LiveState.NEWER_ARGUMENT);
       } else {
-        Answer invalid = failures.malformed(e);
-        closer.answer(log.earlier().isEmpty() ? invalid : DIVERGED);
+        unfit(failures.malformed(e));
       }
       return;
     } catch (RunStopped e) {
@@ -196,8 +204,16 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run, TimeLimits.Run {
     replay.start();
   }
 
-  @Override
-  public void replayed(TaskStep step) {
+  private void unfit(Answer invalid) {
+    if (log.letter() != null && log.earlier().size() == 1) {
+      phase = new Halted(DIVERGED, "", invalid);
+      advanceSoon();
+    } else {
+      closer.answer(log.earlier().isEmpty() ? invalid : DIVERGED);
+    }
+  }
+
+@Override public void replayed(TaskStep step) {
     nextStep.replayed(step);
     limits.replayed(step);
   }
@@ -218,6 +234,7 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run, TimeLimits.Run {
       nextStep.retract(leftOut);
     }
     open.all().stream().filter(TaskCall::isTimed).forEach(limits::resume);
+open.all().stream().filter(TaskCall::isSleep).forEach(limits::wake);
     List<TaskCall> unsent =
         open.all().stream()
             .filter(it -> it.underWay() && (it.logged || it.kind == Kind.READ))
@@ -266,8 +283,7 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run, TimeLimits.Run {
       log.delayMove();
     }
     if (call.kind != Kind.READ) {
-      advanceSoon();
-    } else if (!replaying) {
+      advanceSoon(); } else if (!replaying && call.isSleep()) { limits.wake(call); advanceSoon(); } else if (!replaying) {
       sender.send(call);
     }
   }
@@ -429,8 +445,43 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run, TimeLimits.Run {
     if (nextStep.isDue()) {
       logStep();
     } else if (open.areAllHeldUp()) {
-      heldUp();
+      heldUp(); } else if (sleepMs() >= SHORTEST_ABSENCE_MS && !open.hasUnloggedResult()) { sleep(); } }
+
+  private long sleepMs() {
+    long untilMs = open.idleUntilMs();
+    return untilMs == TaskCall.AT_ONCE ? 0 : untilMs - shard.host().regionClock().nowMs();
+  }
+
+  /** Leaves the task in its actor's header if that can be, and otherwise with its mark. */
+  private void sleep() {
+    nextStep.keepAnswers();
+    if (nextStep.isDue()) {
+      advanceSoon();
+    } else if (!log.isCurrent()) {
+      abandon();
+    } else if (header != null || !awaitHeader()) {
+      if (header != null && log.putAway(header, open.idleUntilMs())) {
+        count(HostStats.Event.TASK_PUT_AWAY);
+      } else {
+        log.renew();
+      }
+      closer.sleep(Math.max(1, sleepMs()));
     }
+  }
+
+  /** Has the run advance within a turn of its actor, or returns false if that has no header. */
+  private boolean awaitHeader() {
+    awaitsHeader = awaitsHeader || log.awaitHeader(this::advanceWith);
+    return awaitsHeader;
+  }
+
+  
+  private void advanceWith(TaskStorage.Header ofActor) {
+    awaitsHeader = false;
+    
+    header = ofActor;
+    advance();
+    header = null;
   }
 
   /** Work that the code did not await holds up the task's end, and not its callers. */
@@ -467,7 +518,8 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run, TimeLimits.Run {
     if (sender.awaitsDirectory(nextStep.calls())) {
       return;
     }
-    if (shard.batchFull()) {
+    // A step may run an update of the actor, which must not come in the midst of its turn.
+if (shard.batchFull() || header != null) {
       shard.afterCommit(this::advanceSoon);
     } else if (nextStep.write() instanceof List<TaskCall> logged) {
       noteWork();
@@ -480,7 +532,7 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run, TimeLimits.Run {
 
   /** A task that gave this one a key could not submit it anew, for that key would stay lost. */
   private void heldUp() {
-    if (phase instanceof Running && open.areWhollyLost() && !log.hasKeyFromTask()) {
+    if (phase instanceof Running && open.areWhollyLost() && !log.hasKeyFromTask() && log.letter() == null) {
       open.all().forEach(it -> releases.heard(it, Objects.requireNonNull(it.failure)));
       finish(Objects.requireNonNull(open.all().iterator().next().failure));
     } else if (open.hasUnloggedResult() && open.worstFailure() != null) {
@@ -505,7 +557,13 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run, TimeLimits.Run {
 
   private void finish(Answer outcome) {
     Check.that(nextStep.calls().isEmpty(), "a task ends with calls that are not in its log");
-    if (log.finish(outcome)) {
+    Send returned = isFailure(outcome) ? log.letter() : null;
+    if (returned != null && header == null && log.isCurrent()) {
+      awaitHeader();
+    } else if (log.finish(outcome, closer.isHeard())) {
+      if (returned != null) {
+        Objects.requireNonNull(header).rejected(returned, phase instanceof Halted);
+      }
       releases.finished();
       closer.answerAfterCommit(log.unlessOutdated(outcome));
     } else {
@@ -513,7 +571,11 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run, TimeLimits.Run {
     }
   }
 
-  /** Leaves in the log what the next run will need. */
+  private static boolean isFailure(Answer outcome) {
+    return !(outcome instanceof Answer.Confirmed) && !TaskFailures.isOnlyTooLarge(outcome);
+  }
+
+/** Leaves in the log what the next run will need. */
   private void saveProgress() {
     if (closer.closed() || phase instanceof Replaying) {
       return;

@@ -102,7 +102,9 @@ record TaskStep(
     return !isAmendment() && !onlyOutcomes;
   }
 
-  boolean isAmendment() {
+  boolean predatesDigests() { return fixesCalls() && digest == null; }
+
+boolean isAmendment() {
     return !amended.isEmpty();
   }
 

@@ -1,5 +1,6 @@
 package dev.tern.core.task;
 
+import dev.tern.api.spi.Answer;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.task.TaskCall.State;
 import java.util.ArrayList;
@@ -29,7 +30,8 @@ final class TimeLimits {
     void retry(TaskCall call);
 
     void timedOut(TaskCall call);
-  }
+
+void answered(TaskCall call, Answer answer); }
 
   private final Shard shard;
   private final PacedAnswers turns;
@@ -68,7 +70,20 @@ final class TimeLimits {
     watch(call);
   }
 
-  boolean isOverdue(TaskCall call) {
+  /** Answers a sleep once the region's clock has come to its end. */
+  void wake(TaskCall sleep) {
+    Runnable look =
+        () -> {
+          if (wallMs() < sleep.wakeMs) {
+            wake(sleep);
+          } else {
+            run.answered(sleep, TaskClock.answerAt(wallMs()));
+          }
+        };
+    when(sleep, nowMs(), Math.clamp(sleep.wakeMs - wallMs(), 0, LONGEST_TIMER_MS), look);
+  }
+
+boolean isOverdue(TaskCall call) {
     return call.isTimed() && leftMs(call) <= 0;
   }
 
@@ -123,7 +138,9 @@ final class TimeLimits {
     return call.limitMs - (nowMs() - call.askedMs);
   }
 
-  private long nowMs() {
+  private long wallMs() { return shard.host().regionClock().nowMs(); }
+
+private long nowMs() {
     return shard.host().loop().millis();
   }
 }

@@ -1,5 +1,6 @@
 package dev.tern.server.guard;
 
+import dev.tern.api.Retry;
 import dev.tern.api.TaskContext;
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Answer;
@@ -151,16 +152,42 @@ final class GuardedTask {
     @Override
     public <T> CompletableFuture<T> blocking(Callable<T> work) {
       checkUse();
+      return inSteps(context.blocking(guarded(work)));
+    }
+
+    @Override
+    public <T> CompletableFuture<T> blocking(Retry policy, Callable<T> work) {
+      checkUse();
+      return inSteps(context.blocking(policy, guarded(work)));
+    }
+
+    @Override
+    public CompletableFuture<Instant> sleep(Duration time) {
+      checkUse();
+      return inSteps(context.sleep(time));
+    }
+
+    @Override
+    public CompletableFuture<Instant> sleepUntil(Instant time) {
+      checkUse();
+      return inSteps(context.sleepUntil(time));
+    }
+
+    /** What is chained to the future runs as a step. */
+    private <T> CompletableFuture<T> inSteps(CompletableFuture<T> future) {
       CompletableFuture<T> told = newFuture();
-      BiConsumer<T, Throwable> tell = (value, e) -> step(it -> settle(it, value, e), told);
+      var _ = future.whenComplete((value, e) -> step(it -> settle(it, value, e), told));
+      return told;
+    }
+
+    private <T> Callable<T> guarded(Callable<T> work) {
       RunningMethod task =
           code.type() instanceof ActorType<?> type
               ? new RunningMethod(ActorId.of(type.id(), key()), methodId)
               : null;
       Callable<T> guarded =
           () -> BlockingRun.call(work, task, loader, BLOCKING_LIMIT_MS, BLOCKING_GRACE_MS);
-      var _ = context.blocking(KnownWork.of(work).through(guarded)).whenComplete(tell);
-      return told;
+      return KnownWork.of(work).through(guarded);
     }
 
     @Override

@@ -61,9 +61,7 @@ public interface ActorType<A> {
     return hasEffects();
   }
 
-  /** Whether an actor may have a reminder: its own, or the one that ends a presence. */
-  default boolean mayHaveReminders() {
-    return hasEffects() || hasPresence();
+  /** Whether an actor may have a reminder: its own, or one that ends a presence or wakes a task. */ default boolean mayHaveReminders() { return hasEffects() || hasPresence() || methods().stream().anyMatch(it -> it.kind() == ActorMethod.Kind.TASK);
   }
 
   /** For how long an actor lives on without an update, or 0 for ever. */

@@ -145,7 +145,7 @@ public record Target(
           && (answer instanceof Answer.Confirmed || answer instanceof Answer.Tentative)) {
         throw failure;
       }
-      future.completeExceptionally(failure);
+      future.completeExceptionally(failure instanceof InDoubt && idempotencyKey != null && answer instanceof Answer.InDoubt it ? new InDoubt(it.reason(), idempotencyKey) : failure);
     }
   }
 
@@ -204,7 +204,7 @@ public record Target(
           lost ? new Lost(reason) : new Rejected(reason);
       case Answer.Refused it when it.equals(TIMED_OUT) -> new TimedOut(it.reason());
       case Answer.Refused(Answer.Cause cause, String reason) -> new Refused(cause, reason);
-      case Answer.InDoubt(String reason) -> new InDoubt(reason);
+      case Answer.InDoubt(String reason, String key) -> new InDoubt(reason, key);
       case Answer.Invalid(Answer.Flaw flaw, String reason) -> new Invalid(flaw, reason);
       case Answer.Tentative seen when seen.objection() != null -> new Rejected(seen.objection());
       default -> new IllegalStateException("this kind of call is never answered with " + answer);

@@ -203,7 +203,7 @@ public final class SimProcess {
     }
 
     @Override
-    public boolean offload(Runnable work) {
+    public boolean offload(Object kind, Runnable work) {
       at(world.nanos() + world.random().nextLong(MAX_BLOCKING_NANOS), work);
       return true;
     }

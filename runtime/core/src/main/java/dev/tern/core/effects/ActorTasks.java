@@ -1,0 +1,110 @@
+package dev.tern.core.effects;
+
+import dev.tern.core.ActorId;
+import java.util.ArrayList;
+import dev.tern.core.CallId;
+import java.util.function.Consumer;
+import java.util.HexFormat;
+import dev.tern.api.spi.Input;
+import java.util.List;
+import dev.tern.core.state.LiveState;
+import dev.tern.api.spi.Output;
+import dev.tern.core.shard.TaskStorage;
+import dev.tern.core.state.Effect.Reminder;
+import dev.tern.core.state.Effect.Send;
+
+/**
+ * What one actor's tasks keep in its header. A task that only sleeps is a reminder there, which
+ * holds its call and its log. So it takes no memory, never expires, and goes where the actor goes.
+ */
+final class ActorTasks implements TaskStorage.Header {
+  private static final String PREFIX = Reminder.RESERVED + "task:";
+
+  /** The header is written at each save, and the other half is for the actor's own letters. */
+  private static final int ROOM_BYTES = ActorEffects.ROOM_BYTES / 2;
+
+  private final EffectsContext post;
+  private final ActorId id;
+  private final ActorEffects.Seat seat;
+  private final ActorEffects effects;
+  private final Reminders agenda;
+  private final OutgoingLetters mailbag;
+  private List<Consumer<TaskStorage.Header>> waiting = List.of();
+
+  ActorTasks(EffectsContext post, ActorId id, ActorEffects.Seat seat, ActorEffects effects, Reminders agenda, OutgoingLetters mailbag) {
+    this.post = post;
+    this.id = id;
+    this.seat = seat;
+    this.effects = effects;
+    this.agenda = agenda;
+    this.mailbag = mailbag;
+  }
+
+  static boolean isSleeper(Reminder it) {
+    return it.name().startsWith(PREFIX);
+  }
+
+  boolean isAsleep(CallId task) {
+    return agenda.find(nameOf(task)) != null;
+  }
+
+  void await(Consumer<TaskStorage.Header> turn) {
+    waiting = waiting.isEmpty() ? new ArrayList<>() : waiting;
+    waiting.add(turn);
+  }
+
+  /** Returns whether any run waited, in which case the header must be saved in this turn. */
+  boolean giveTurns() {
+    List<Consumer<TaskStorage.Header>> turns = waiting;
+    waiting = List.of();
+    turns.forEach(it -> it.accept(this));
+    return !turns.isEmpty();
+  }
+
+  @Override
+  public boolean keepAsleep(CallId task, int method, long wakeMs, byte[] packed) {
+    if (LiveState.isDeleted(seat.savedState()) || effects.weightBytes() + packed.length > ROOM_BYTES) {
+      return false;
+    }
+    byte[] content = new Output().writeInt(method).writeBytes(packed).toBytes();
+    agenda.add(new Reminder(nameOf(task), wakeMs, new Send(id, LetterBatch.METHOD, content, null)));
+    agenda.keepAlarm();
+    return true;
+  }
+
+  @Override
+  public void rejected(Send letter, boolean failed) {
+    mailbag.rejected(letter, failed ? DeadLetter.Cause.FAULT : null);
+  }
+
+  void start(Send letter) {
+    post.tasks().start(letter, seat);
+  }
+
+  /** Returns false if there is no room for the task yet. */
+  boolean wakeIfRoom(Reminder due) {
+    boolean hasRoom = post.tasks().haveRoomFor(id, new Input(due.letter().arguments()).readInt());
+    if (hasRoom) {
+      wake(due);
+    }
+    return hasRoom;
+  }
+
+  /** For an actor whose reminders are about to be dropped. Its tasks go on. */
+  void wakeAll() {
+    agenda.all().stream().filter(ActorTasks::isSleeper).forEach(this::wake);
+  }
+
+  private void wake(Reminder sleeper) {
+    Input in = new Input(sleeper.letter().arguments());
+    in.skip(Integer.BYTES);
+    long lateMs = Math.max(0, post.shard().host().regionClock().nowMs() - sleeper.dueMs());
+    post.tasks().wake(in.readBytes(), lateMs, sleeper.letter().doubt() == Send.Doubt.REPEATED, seat);
+  }
+
+  private static String nameOf(CallId task) {
+    Output out = new Output();
+    task.write(out);
+    return PREFIX + HexFormat.of().formatHex(out.toBytes());
+  }
+}
