@@ -1,8 +1,8 @@
 package dev.tern.lanternfall;
 
-import dev.tern.api.Retry;
 import dev.tern.api.Context;
 import dev.tern.api.Rejected;
+import dev.tern.api.Retry;
 import dev.tern.api.Services;
 import dev.tern.api.TaskContext;
 import dev.tern.api.spi.ActorMethod;
@@ -93,7 +93,7 @@ record InMemoryTern(Map<String, byte[]> states, RandomGenerator random, String k
     return CompletableFuture.completedFuture(time);
   }
 
-/** No call takes any time here. */
+  /** No call takes any time here. */
   @Override
   public TaskContext within(Duration limit) {
     return this;

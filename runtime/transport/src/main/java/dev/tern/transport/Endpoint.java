@@ -196,7 +196,8 @@ public final class Endpoint implements Loop, NodeNetwork, AutoCloseable {
   }
 
   @Override
-  public boolean offload(Object kind, Runnable work) { return blockingWork.start(kind, work);
+  public boolean offload(Object kind, Runnable work) {
+    return blockingWork.start(kind, work);
   }
 
   @Override

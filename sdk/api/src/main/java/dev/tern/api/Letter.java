@@ -4,8 +4,8 @@ import dev.tern.api.spi.ActorMethod;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An update that is yet to be made, or a task that is yet to be started. Write one with a reference's {@code to(key)} or {@code self()},
- * and hand it to an {@link UpdateContext}.
+ * An update that is yet to be made, or a task that is yet to be started. Write one with a
+ * reference's {@code to(key)} or {@code self()}, and hand it to an {@link UpdateContext}.
  *
  * @param key null for the actor that sends it
  * @param otherwise what is sent if this is rejected

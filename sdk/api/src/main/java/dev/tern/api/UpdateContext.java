@@ -11,8 +11,8 @@ import java.time.Duration;
 public interface UpdateContext extends Context {
   /**
    * Has another update applied exactly once, wherever its actor lives and however long that takes.
-   * Letters from one actor to another are applied in the order sent. A letter to a task starts it, once, and
-   * does not wait for its end.
+   * Letters from one actor to another are applied in the order sent. A letter to a task starts it,
+   * once, and does not wait for its end.
    */
   void send(Letter letter);
 

@@ -184,7 +184,8 @@ final class RefWriter {
                     .addStatement("this.key = key")
                     .build());
     for (Method method : model.methods()) {
-      if (method.kind() != Kind.QUERY) { MethodSpec.Builder letter =
+      if (method.kind() != Kind.QUERY) {
+        MethodSpec.Builder letter =
             MethodSpec.methodBuilder(method.name())
                 .addModifiers(PUBLIC)
                 .returns(Letter.class)

@@ -1,6 +1,5 @@
 package dev.tern.core.caller;
 
-import java.util.Objects;
 import dev.tern.api.Instances;
 import dev.tern.api.Tern;
 import dev.tern.api.spi.ActorMethod;
@@ -22,6 +21,7 @@ import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Network;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -123,9 +123,14 @@ public final class Caller implements Tern {
 
   private void update(Request request, UpdateStream stream, Consumer<Answer> listener) {
     if (NumberedKey.of(request) instanceof NumberedKey key) {
-      call(request, key, false, stream, listener); } else if ( TaskKey.of(request) instanceof TaskKey key) {
-PendingCall repeat = key.repeat(actorOf(request), request, observing(request, stream, listener));
-if (admits(repeat.actor, Objects.requireNonNull(repeat.request), listener)) { courier.open(repeat); } } else if (request.idempotencyKey() != null) {
+      call(request, key, false, stream, listener);
+    } else if (TaskKey.of(request) instanceof TaskKey key) {
+      PendingCall repeat =
+          key.repeat(actorOf(request), request, observing(request, stream, listener));
+      if (admits(repeat.actor, Objects.requireNonNull(repeat.request), listener)) {
+        courier.open(repeat);
+      }
+    } else if (request.idempotencyKey() != null) {
       call(request, CallId.named(request.idempotencyKey()), stream, listener);
     } else if (!mayBeTentative(request)) {
       callNumbered(request, null, observing(request, stream, listener));
@@ -422,8 +427,11 @@ if (admits(repeat.actor, Objects.requireNonNull(repeat.request), listener)) { co
   }
 
   private boolean admits(ActorId actor, Request request, Consumer<Answer> listener) {
-    if (TaskKey.isOn(request)) { decline(listener, TaskKey.MISUSED); return false; }
-if (actor.keyBytes() > Limits.KEY_BYTES) {
+    if (TaskKey.isOn(request)) {
+      decline(listener, TaskKey.MISUSED);
+      return false;
+    }
+    if (actor.keyBytes() > Limits.KEY_BYTES) {
       decline(listener, tooLarge("the key has", actor.keyBytes(), Limits.KEY_BYTES));
       return false;
     }

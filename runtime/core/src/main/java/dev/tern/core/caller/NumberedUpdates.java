@@ -389,7 +389,11 @@ final class NumberedUpdates {
         UpdateReceipt receipt = receipt(issuedAtS);
         pipeline.await(this, receipt);
         accept(it.withReceipt(receipt));
-      } else { Answer told = answer instanceof Answer.InDoubt it && isTask() ? withKey(it) : answer; pipeline.close(id.sequence()); accept(told); }
+      } else {
+        Answer told = answer instanceof Answer.InDoubt it && isTask() ? withKey(it) : answer;
+        pipeline.close(id.sequence());
+        accept(told);
+      }
     }
 
     private Answer withKey(Answer.InDoubt doubt) {
@@ -397,7 +401,8 @@ final class NumberedUpdates {
       return new Answer.InDoubt(doubt.reason(), key.textFor(Objects.requireNonNull(request)));
     }
 
-@Override public void accept(Answer answer) {
+    @Override
+    public void accept(Answer answer) {
       tell(listener, answer);
     }
   }

@@ -1,18 +1,19 @@
 package dev.tern.core.caller;
 
-import dev.tern.core.ActorId;
+import dev.tern.api.Instances;
 import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.Answer;
-import dev.tern.core.CallId;
-import java.util.function.Consumer;
-import java.util.HexFormat;
 import dev.tern.api.spi.Input;
-import dev.tern.api.Instances;
 import dev.tern.api.spi.Malformed;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import dev.tern.api.spi.Output;
 import dev.tern.api.spi.Request;
+import dev.tern.core.ActorId;
+import dev.tern.core.CallId;
+import java.util.HexFormat;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The idempotency key that a task gets when it is left in doubt without one. It spells the number
  * that the call had. To give every task a key beforehand would send those of a multi-instance actor
@@ -41,7 +42,9 @@ record TaskKey(int region, long client, long number, long floor, long bornMs) {
     try {
       String spelled = Objects.requireNonNull(request.idempotencyKey()).substring(PREFIX.length());
       Input in = new Input(HexFormat.of().parseHex(spelled));
-      TaskKey key = new TaskKey(in.readVarInt(), in.readLong(), in.readVarLong(), in.readVarLong(), in.readVarLong());
+      TaskKey key =
+          new TaskKey(
+              in.readVarInt(), in.readLong(), in.readVarLong(), in.readVarLong(), in.readVarLong());
       return in.readInt() == checkOf(request, key) ? key : null;
     } catch (IllegalArgumentException | Malformed _) {
       return null;
@@ -55,8 +58,19 @@ record TaskKey(int region, long client, long number, long floor, long bornMs) {
   /** The call as it was first made. */
   PendingCall repeat(ActorId actor, Request it, Consumer<Answer> listener) {
     Request first =
-        new Request(it.method(), it.key(), it.arguments(), it.view(), null, it.ifVersion(), it.moveHere(), it.trace(), it.caller(), bornMs);
-    PendingCall repeat = new PendingCall(actor, first, CallId.numbered(client, number), floor, listener);
+        new Request(
+            it.method(),
+            it.key(),
+            it.arguments(),
+            it.view(),
+            null,
+            it.ifVersion(),
+            it.moveHere(),
+            it.trace(),
+            it.caller(),
+            bornMs);
+    PendingCall repeat =
+        new PendingCall(actor, first, CallId.numbered(client, number), floor, listener);
     repeat.calledBefore = true;
     if (it.method().type().instances() == Instances.MULTI) {
       repeat.doubtful = true;

@@ -1,22 +1,20 @@
 package dev.tern.core.effects;
 
-import dev.tern.core.CallId;
-import java.util.function.Consumer;
-import dev.tern.core.shard.TaskStorage;
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
+import dev.tern.core.CallId;
 import dev.tern.core.Limits;
 import dev.tern.core.activation.Activation;
 import dev.tern.core.call.CallMessage;
-import dev.tern.core.directory.Location;
 import dev.tern.core.shard.CallAttempt;
 import dev.tern.core.shard.EffectTimeSlice;
 import dev.tern.core.shard.ExpiryTerms;
 import dev.tern.core.shard.HostStats;
 import dev.tern.core.shard.Shard;
+import dev.tern.core.shard.TaskStorage;
 import dev.tern.core.state.Effect;
 import dev.tern.core.state.Effect.Reminder;
 import dev.tern.core.state.Effect.Send;
@@ -30,6 +28,7 @@ import dev.tern.core.trade.TradeParticipant;
 import dev.tern.core.trade.TradeRecord;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -44,8 +43,6 @@ public final class ActorEffects {
   /** The resident actor that affairs belong to. */
   public interface Seat extends TaskStarter.Records {
     LiveState live();
-
-    
 
     /** Drops the running state, so that {@link #live} starts again from the saved one. */
     void revert();
@@ -95,7 +92,7 @@ public final class ActorEffects {
   private final ActorExpiry expiry;
   private final ActorTimers timers;
   private final ActorTasks tasks;
-private final OwnLetters own;
+  private final OwnLetters own;
   private final PresenceLeases leases;
   private final ActorPresence presence;
 
@@ -131,7 +128,9 @@ private final OwnLetters own;
     this.timers = new ActorTimers(shard, activation, this::want);
     this.leases = new PresenceLeases(post, type, id, agenda);
     this.tasks = new ActorTasks(post, id, seat, this, agenda, mailbag);
-this.own = new OwnLetters(shard, id, seat, this, agenda, leases, expiry, mailbag, letterbox, dead, tasks, turns);
+    this.own =
+        new OwnLetters(
+            shard, id, seat, this, agenda, leases, expiry, mailbag, letterbox, dead, tasks, turns);
     this.presence = new ActorPresence(shard, id, seat, agenda, leases, own);
     this.newTrades = () -> new ActorTrades(post, type, activation, seat, this);
   }
@@ -203,7 +202,7 @@ this.own = new OwnLetters(shard, id, seat, this, agenda, leases, expiry, mailbag
     for (Effect effect : asked) {
       switch (effect) {
         case Send letter -> mailbag.add(letter);
-case Effect.TaskStart(Send letter) -> tasks.start(letter);
+        case Effect.TaskStart(Send letter) -> tasks.start(letter);
         case Reminder reminder -> {
           timers.cancel(reminder.name());
           agenda.set(reminder);
@@ -219,14 +218,14 @@ case Effect.TaskStart(Send letter) -> tasks.start(letter);
         case Effect.LaterDeletion(long delayMs) -> expiry.deleteAfter(delayMs);
         case Effect.Deletion _ -> {
           shard.host().stats().add(HostStats.Event.ACTOR_DELETED);
-tasks.wakeAll();
+          tasks.wakeAll();
           timers.clear();
           agenda.clear();
           leases.cleared();
           expiry.deleted();
         }
         case Effect.Clearing _ -> {
-tasks.wakeAll();
+          tasks.wakeAll();
           timers.clear();
           agenda.clear();
           leases.cleared();
@@ -263,8 +262,11 @@ tasks.wakeAll();
     want();
   }
 
-  /** For an actor that an operator has deleted. Its sleeping tasks end here. Save its header next. */ public void erased() {
-agenda.clear();
+  /**
+   * For an actor that an operator has deleted. Its sleeping tasks end here. Save its header next.
+   */
+  public void erased() {
+    agenda.clear();
     take(List.of(new Effect.Deletion()), seat.live());
     dispatch();
   }
@@ -279,7 +281,7 @@ agenda.clear();
     return tasks.isAsleep(task);
   }
 
-/** For a deleted actor that an operator puts back. Save its header next. */
+  /** For a deleted actor that an operator puts back. Save its header next. */
   public void revived() {
     expiry.revived();
     agenda.keepAlarm();
@@ -511,7 +513,9 @@ agenda.clear();
   }
 
   /** Clears those marks and stops, because the actor is being handed over. Save its header next. */
-  public void retire() { tasks.giveTurns(); retired = true;
+  public void retire() {
+    tasks.giveTurns();
+    retired = true;
     var moving = new Answer.Refused(Answer.Cause.TIMED_OUT, "the actor is moving; try again");
     letterbox.refuseAll(moving);
     presence.refuseAll(moving);
@@ -565,7 +569,7 @@ agenda.clear();
       return;
     }
     boolean unsaved = tasks.giveTurns();
-unsaved |= mailbag.takeReplies() || rung;
+    unsaved |= mailbag.takeReplies() || rung;
     unsaved |= leases.review();
     dead.listHeld(agenda);
     unsaved |= dead.obeyOrders(mailbag::add);
@@ -584,9 +588,11 @@ unsaved |= mailbag.takeReplies() || rung;
     unsaved |= presence.admit();
     if (!rung && !letterbox.isEmpty()) {
       if (letterbox.open(turns, seat.location().era(), this::roomBytesFor)) {
-        take(mailbag.setLettersAside(seat.live().takeEffects(), 0), seat.live()); } else if (seat.live().hasEffects() && seat.live().version() == seat.savedVersion()) {
-// Only tasks were started, so the save would find nothing new.
-take(seat.live().takeEffects(), seat.live()); }
+        take(mailbag.setLettersAside(seat.live().takeEffects(), 0), seat.live());
+      } else if (seat.live().hasEffects() && seat.live().version() == seat.savedVersion()) {
+        // Only tasks were started, so the save would find nothing new.
+        take(seat.live().takeEffects(), seat.live());
+      }
       unsaved = true;
     }
     if (unsaved) {

@@ -1,17 +1,17 @@
 package dev.tern.core.effects;
 
-import dev.tern.core.ActorId;
-import java.util.ArrayList;
-import dev.tern.core.CallId;
-import java.util.function.Consumer;
-import java.util.HexFormat;
 import dev.tern.api.spi.Input;
-import java.util.List;
-import dev.tern.core.state.LiveState;
 import dev.tern.api.spi.Output;
+import dev.tern.core.ActorId;
+import dev.tern.core.CallId;
 import dev.tern.core.shard.TaskStorage;
 import dev.tern.core.state.Effect.Reminder;
 import dev.tern.core.state.Effect.Send;
+import dev.tern.core.state.LiveState;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * What one actor's tasks keep in its header. A task that only sleeps is a reminder there, which
@@ -31,7 +31,13 @@ final class ActorTasks implements TaskStorage.Header {
   private final OutgoingLetters mailbag;
   private List<Consumer<TaskStorage.Header>> waiting = List.of();
 
-  ActorTasks(EffectsContext post, ActorId id, ActorEffects.Seat seat, ActorEffects effects, Reminders agenda, OutgoingLetters mailbag) {
+  ActorTasks(
+      EffectsContext post,
+      ActorId id,
+      ActorEffects.Seat seat,
+      ActorEffects effects,
+      Reminders agenda,
+      OutgoingLetters mailbag) {
     this.post = post;
     this.id = id;
     this.seat = seat;
@@ -63,7 +69,8 @@ final class ActorTasks implements TaskStorage.Header {
 
   @Override
   public boolean keepAsleep(CallId task, int method, long wakeMs, byte[] packed) {
-    if (LiveState.isDeleted(seat.savedState()) || effects.weightBytes() + packed.length > ROOM_BYTES) {
+    if (LiveState.isDeleted(seat.savedState())
+        || effects.weightBytes() + packed.length > ROOM_BYTES) {
       return false;
     }
     byte[] content = new Output().writeInt(method).writeBytes(packed).toBytes();
@@ -99,7 +106,8 @@ final class ActorTasks implements TaskStorage.Header {
     Input in = new Input(sleeper.letter().arguments());
     in.skip(Integer.BYTES);
     long lateMs = Math.max(0, post.shard().host().regionClock().nowMs() - sleeper.dueMs());
-    post.tasks().wake(in.readBytes(), lateMs, sleeper.letter().doubt() == Send.Doubt.REPEATED, seat);
+    post.tasks()
+        .wake(in.readBytes(), lateMs, sleeper.letter().doubt() == Send.Doubt.REPEATED, seat);
   }
 
   private static String nameOf(CallId task) {

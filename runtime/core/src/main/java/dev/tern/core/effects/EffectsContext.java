@@ -14,10 +14,18 @@ public record EffectsContext(
     Catalog catalog,
     Tern caller,
     ReminderIndex alarms,
-    PresenceHolds holds, TaskStarter tasks, DeadLetterIndex deadLetters) {
+    PresenceHolds holds,
+    TaskStarter tasks,
+    DeadLetterIndex deadLetters) {
   /** For a shard that this host has just opened. */
   public EffectsContext(
-      Shard shard, Catalog catalog, Tern caller, ReminderIndex alarms, PresenceHolds holds, TaskStarter tasks) { this(shard, catalog, caller, alarms, holds, tasks, new DeadLetterIndex());
+      Shard shard,
+      Catalog catalog,
+      Tern caller,
+      ReminderIndex alarms,
+      PresenceHolds holds,
+      TaskStarter tasks) {
+    this(shard, catalog, caller, alarms, holds, tasks, new DeadLetterIndex());
     shard.meta().noteExpiryTerms(catalog.types());
   }
 

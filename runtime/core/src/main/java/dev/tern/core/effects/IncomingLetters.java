@@ -142,7 +142,9 @@ final class IncomingLetters {
                   item.number(),
                   item.method(),
                   item.arguments(),
-                  item.player(), room, item.otherwise()));
+                  item.player(),
+                  room,
+                  item.otherwise()));
         }
       }
     }

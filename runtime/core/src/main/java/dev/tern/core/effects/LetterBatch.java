@@ -1,7 +1,5 @@
 package dev.tern.core.effects;
 
-import org.jspecify.annotations.Nullable;
-import dev.tern.core.state.Effect.Send;
 import dev.tern.api.View;
 import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.ActorType;
@@ -10,7 +8,9 @@ import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
 import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
+import dev.tern.core.state.Effect.Send;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The oldest letters that one actor still has for another. With none, it is a farewell, after which
@@ -33,10 +33,20 @@ public record LetterBatch(
 
   /** One letter. Numbers rise through all of a sender's letters, to whomever. */
   record Item(long number, int method, byte[] arguments, String player, @Nullable Send otherwise) {
-    Item(long number, int method, byte[] arguments) { this(number, method, arguments, "", null); }
+    Item(long number, int method, byte[] arguments) {
+      this(number, method, arguments, "", null);
+    }
 
     /** The two bits beside the number say whether a player follows, and a fallback. */
-    static Item read(Input in) { long head = in.readVarLong(); return new Item( head >>> 2, in.readInt(), in.readBytes(), (head & 1) == 0 ? "" : in.readString(), (head & 2) == 0 ? null : Send.read(in)); }
+    static Item read(Input in) {
+      long head = in.readVarLong();
+      return new Item(
+          head >>> 2,
+          in.readInt(),
+          in.readBytes(),
+          (head & 1) == 0 ? "" : in.readString(),
+          (head & 2) == 0 ? null : Send.read(in));
+    }
   }
 
   /** A letter that was rejected by no decision of its receiver's. */
@@ -132,13 +142,19 @@ public record LetterBatch(
   }
 
   /** Only a task needs its fallback, since it ends after its letter is acknowledged. */
-private static void write(Item item, ActorType<?> type, Output out) {
-Send otherwise = item.otherwise() != null && LetterRunner.isTask(type, item.method()) ? item.otherwise() : null;
+  private static void write(Item item, ActorType<?> type, Output out) {
+    Send otherwise =
+        item.otherwise() != null && LetterRunner.isTask(type, item.method())
+            ? item.otherwise()
+            : null;
     boolean named = !item.player().isEmpty();
     out.writeVarLong((item.number() << 2) | (named ? 1 : 0) | (otherwise == null ? 0 : 2));
     out.writeInt(item.method()).writeBytes(item.arguments());
     if (named) {
-      out.writeString(item.player()); }
-if (otherwise != null) { otherwise.write(out); }
+      out.writeString(item.player());
+    }
+    if (otherwise != null) {
+      otherwise.write(out);
+    }
   }
 }

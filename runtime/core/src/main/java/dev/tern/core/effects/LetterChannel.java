@@ -122,7 +122,9 @@ final class LetterChannel {
         break;
       }
       Send it = next.letter;
-      items.add(new LetterBatch.Item(next.number, it.method(), it.arguments(), it.player(), it.otherwise()));
+      items.add(
+          new LetterBatch.Item(
+              next.number, it.method(), it.arguments(), it.player(), it.otherwise()));
       bytes += next.letter.weightBytes();
     }
     long floor = items.isEmpty() ? lastNumber + 1 : items.getFirst().number();

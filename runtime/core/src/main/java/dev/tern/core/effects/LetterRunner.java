@@ -2,7 +2,6 @@ package dev.tern.core.effects;
 
 import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.ActorType;
-import dev.tern.core.state.Effect.Send;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
@@ -11,6 +10,7 @@ import dev.tern.core.shard.Bans;
 import dev.tern.core.shard.EffectTimeSlice;
 import dev.tern.core.shard.ReplayingRunner;
 import dev.tern.core.shard.Shard;
+import dev.tern.core.state.Effect.Send;
 import dev.tern.core.state.LiveState;
 import dev.tern.core.state.RecordedUpdate;
 import dev.tern.core.state.UpdateOrigin;
@@ -29,10 +29,16 @@ final class LetterRunner {
    * @param number with the sender, seeds the update's random numbers
    * @param player whose call led to the letter, or empty
    * @param roomBytes how much more the actor may come to have waiting, by this turn's end
- * @param otherwise for a letter to a task, what is sent if that is rejected
- */
+   * @param otherwise for a letter to a task, what is sent if that is rejected
+   */
   record Turn(
-      ActorId from, long number, int method, byte[] arguments, String player, long roomBytes, @Nullable Send otherwise) {
+      ActorId from,
+      long number,
+      int method,
+      byte[] arguments,
+      String player,
+      long roomBytes,
+      @Nullable Send otherwise) {
     Turn(ActorId from, long number, int method, byte[] arguments, String player, long roomBytes) {
       this(from, number, method, arguments, player, roomBytes, null);
     }
@@ -54,8 +60,8 @@ final class LetterRunner {
   private static final Answer TOO_MANY_TASKS =
       new Answer.Refused(Answer.Cause.OVERLOADED, "too many tasks are unfinished; try again");
 
-private final EffectsContext post;
-private final Shard shard;
+  private final EffectsContext post;
+  private final Shard shard;
   private final ActorId id;
   private final ActorEffects.Seat seat;
 
@@ -65,7 +71,7 @@ private final Shard shard;
   LetterRunner(EffectsContext post, ActorId id, ActorEffects.Seat seat) {
     this.id = id;
     this.post = post;
-this.shard = post.shard();
+    this.shard = post.shard();
     this.seat = seat;
   }
 
@@ -114,7 +120,10 @@ this.shard = post.shard();
       }
       if (answer == null) {
         live.keepEffects(turn.roomBytes());
-        answer = isTask(post.catalog().typeOrStandIn(id.type()), turn.method()) ? start(turn, live) : passes.apply(live, update(turn), originOf(turn));
+        answer =
+            isTask(post.catalog().typeOrStandIn(id.type()), turn.method())
+                ? start(turn, live)
+                : passes.apply(live, update(turn), originOf(turn));
         if (live.isDeliberate(answer)) {
           declined = answer;
           answer = DECLINED;
@@ -138,7 +147,7 @@ this.shard = post.shard();
         : TOO_MANY_TASKS;
   }
 
-private String callerOf(Turn turn) {
+  private String callerOf(Turn turn) {
     return bans().callerOf(turn.player(), turn.from(), id);
   }
 

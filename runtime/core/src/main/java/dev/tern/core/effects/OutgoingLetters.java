@@ -192,7 +192,7 @@ final class OutgoingLetters {
     for (Effect effect : asked) {
       switch (effect) {
         case Send letter -> rejected(letter, DeadLetter.Cause.RESTORED);
-case Effect.TaskStart(Send letter) -> rejected(letter, DeadLetter.Cause.RESTORED);
+        case Effect.TaskStart(Send letter) -> rejected(letter, DeadLetter.Cause.RESTORED);
         case Effect.Reminder it when it.schedule() != null ->
             left.add(it.dueMs() <= nowMs ? it.nextAfter(nowMs) : it);
         case Effect.Reminder it when it.termEndMs() <= agoMs ->

@@ -25,7 +25,9 @@ record OwnLetters(
     ActorExpiry expiry,
     OutgoingLetters mailbag,
     IncomingLetters letterbox,
-    DeadLetters dead, ActorTasks tasks, LetterRunner turns) {
+    DeadLetters dead,
+    ActorTasks tasks,
+    LetterRunner turns) {
   /** It keeps a chain of reminders with no delay from spinning. */
   private static final int FIRINGS_A_TURN = 16;
 
@@ -93,7 +95,9 @@ record OwnLetters(
       if (it.phase() == Reminder.Phase.UNJOINED) {
         continue;
       }
-      if (it.letter().method() == RecordedUpdate.DELETE || PresenceLeases.isLease(it) || ActorTasks.isSleeper(it)) {
+      if (it.letter().method() == RecordedUpdate.DELETE
+          || PresenceLeases.isLease(it)
+          || ActorTasks.isSleeper(it)) {
         Send repeated = it.letter().with(Send.Doubt.REPEATED);
         long ranOutMs =
             it.termEndMs() == Reminder.NO_TERM && PresenceLeases.isLease(it)
@@ -110,10 +114,7 @@ record OwnLetters(
   /** Runs a letter of the actor to itself for a caller. Null if it cannot have its turn yet. */
   @Nullable Answer runForCaller(Send own) {
     return canRun(own)
-        ? withEffects(
-            own,
-            ONLY_THE_STATE_WENT_BACK,
-            turns.runForCaller(turnOf(own)))
+        ? withEffects(own, ONLY_THE_STATE_WENT_BACK, turns.runForCaller(turnOf(own)))
         : null;
   }
 
@@ -125,8 +126,11 @@ record OwnLetters(
     if (agenda.putOffIfEarly(due, wallMs()) || leases.extend(due)) {
       return true;
     }
-    if (ActorTasks.isSleeper(due)) { return tasks.wakeIfRoom(due); }
-if (due.letter().method() == RecordedUpdate.DELETE) { expire(due);
+    if (ActorTasks.isSleeper(due)) {
+      return tasks.wakeIfRoom(due);
+    }
+    if (due.letter().method() == RecordedUpdate.DELETE) {
+      expire(due);
       return true;
     }
     if (due.phase() == Reminder.Phase.UNJOINED) {
@@ -205,14 +209,19 @@ if (due.letter().method() == RecordedUpdate.DELETE) { expire(due);
   }
 
   private Answer run(Send own, long agoMs) {
-    return withEffects(
-        own, agoMs, turns.run(List.of(turnOf(own))).getFirst());
+    return withEffects(own, agoMs, turns.run(List.of(turnOf(own))).getFirst());
   }
 
   private LetterRunner.Turn turnOf(Send own) {
     long roomBytes = ActorEffects.UTMOST_ROOM_BYTES - effects.weightBytes();
     return new LetterRunner.Turn(
-        id, seat.live().version(), own.method(), own.arguments(), own.player(), roomBytes, own.otherwise());
+        id,
+        seat.live().version(),
+        own.method(),
+        own.arguments(),
+        own.player(),
+        roomBytes,
+        own.otherwise());
   }
 
   /** The term of a lease says when it ran out, if the restore of its region found it overdue. */

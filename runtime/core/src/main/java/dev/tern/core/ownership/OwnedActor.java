@@ -467,7 +467,7 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
     }
   }
 
-/** Starts the usual term of what was kept for a task, which will not ask for it again. */
+  /** Starts the usual term of what was kept for a task, which will not ask for it again. */
   void release(CallId call) {
     if (sequencer == null && !shard.batchFull() && clientTable.ofTasks().release(call)) {
       shard.host().stats().add(HostStats.Event.OUTCOME_RELEASED);

@@ -1,8 +1,8 @@
 package dev.tern.core.ownership;
 
-import dev.tern.core.effects.ActorEffects;
 import dev.tern.core.CallId;
 import dev.tern.core.directory.Topology;
+import dev.tern.core.effects.ActorEffects;
 import dev.tern.core.shard.CallAttempt;
 import dev.tern.core.shard.OutcomeStore;
 import dev.tern.core.shard.Shard;

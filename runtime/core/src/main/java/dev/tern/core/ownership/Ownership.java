@@ -73,7 +73,8 @@ public final class Ownership {
             catalog,
             caller,
             new ReminderIndex(shard, this::ring),
-            new PresenceHolds(shard, actor -> visit(actor, OwnershipRecord::reviewLeases)), tasks);
+            new PresenceHolds(shard, actor -> visit(actor, OwnershipRecord::reviewLeases)),
+            tasks);
     if (catalog.hasEffects() || shard.host().cluster().topology().schemas().hadEffects()) {
       post.alarms().resume();
     }

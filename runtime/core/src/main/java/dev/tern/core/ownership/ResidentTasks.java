@@ -1,7 +1,7 @@
 package dev.tern.core.ownership;
 
-import dev.tern.core.effects.TaskStarter;
 import dev.tern.core.ActorId;
+import dev.tern.core.effects.TaskStarter;
 import dev.tern.core.shard.CallAttempt;
 import dev.tern.core.shard.TaskStorage;
 import java.util.List;

@@ -1,8 +1,8 @@
 package dev.tern.core.shard;
 
-import dev.tern.core.state.Effect;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
+import dev.tern.core.state.Effect;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +30,7 @@ public interface TaskStorage {
     return false;
   }
 
-/** Finds a record, which may be unconfirmed. */
+  /** Finds a record, which may be unconfirmed. */
   void recall(CallId id, Consumer<@Nullable StoredOutcome> then);
 
   /** The same, and follows what is kept there later. The caller must close the lookup. */

@@ -33,7 +33,7 @@ public sealed interface Effect {
       case LaterDeletion(long delayMs) -> out.writeByte(4).writeLong(delayMs);
       case Deletion _ -> out.writeByte(5);
       case Clearing _ -> out.writeByte(6);
-case TaskStart(Send letter) -> letter.write(out.writeByte(7));
+      case TaskStart(Send letter) -> letter.write(out.writeByte(7));
     }
   }
 
@@ -46,7 +46,7 @@ case TaskStart(Send letter) -> letter.write(out.writeByte(7));
       case 4 -> new LaterDeletion(in.readLong());
       case 5 -> new Deletion();
       case 6 -> new Clearing();
-case 7 -> new TaskStart(Send.read(in));
+      case 7 -> new TaskStart(Send.read(in));
       default -> throw new Malformed("this is no effect");
     };
   }
@@ -299,9 +299,9 @@ case 7 -> new TaskStart(Send.read(in));
   }
 
   /** The turn of a letter to one of the actor's tasks. */
-record TaskStart(Send letter) implements Effect {}
+  record TaskStart(Send letter) implements Effect {}
 
-/** The end of the reminder or timer of a name. */
+  /** The end of the reminder or timer of a name. */
   record Cancellation(String name) implements Effect {}
 
   /** The end of the actor after a delay, which replaces any earlier one. */

@@ -64,7 +64,7 @@ final class KeptEffects {
     effects.add(start);
   }
 
-/** Takes what a turn has asked for, or returns why its update must be refused. */
+  /** Takes what a turn has asked for, or returns why its update must be refused. */
   @Nullable Answer keep(List<Effect> asked, TurnContext context) {
     Answer objection = origin.objectionToEffects();
     return objection != null || add(asked, context) ? objection : LiveState.TOO_MANY_EFFECTS;

@@ -181,7 +181,7 @@ public final class LiveState {
     return new Answer.Confirmed(version, StoredState.NO_BYTES);
   }
 
-public boolean hasEffects() {
+  public boolean hasEffects() {
     return effects.count() > 0;
   }
 

@@ -1,7 +1,6 @@
 package dev.tern.core.task;
 
 import dev.tern.api.GaveUp;
-import java.util.List;
 import dev.tern.api.Rejected;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
@@ -11,6 +10,7 @@ import dev.tern.api.spi.TaskHooks.KnownWork;
 import dev.tern.core.port.Loop;
 import dev.tern.core.task.WorkResults.Tag;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -37,16 +37,20 @@ final class BlockingCall<T> {
   private final ClassLoader application;
   private final TaskFailures failures;
   private final KnownWork<T> work;
-  /** Whether any exception is its last word, as a {@link GaveUp}. */
-private final boolean isOneAttempt;
 
-private @Nullable Ending ending;
+  /** Whether any exception is its last word, as a {@link GaveUp}. */
+  private final boolean isOneAttempt;
+
+  private @Nullable Ending ending;
 
   BlockingCall(
       Loop loop,
       ClassLoader application,
       TaskFailures failures,
-      Callable<T> work, boolean isOneAttempt, CompletableFuture<T> future) { this.isOneAttempt = isOneAttempt;
+      Callable<T> work,
+      boolean isOneAttempt,
+      CompletableFuture<T> future) {
+    this.isOneAttempt = isOneAttempt;
     this.future = future;
     this.loop = loop;
     this.application = application;
@@ -154,7 +158,7 @@ private @Nullable Ending ending;
     return isOneAttempt ? rejected(new GaveUp(reason)) : failure(thrown, reason);
   }
 
-private static Ending failure(Throwable thrown, String reason) {
+  private static Ending failure(Throwable thrown, String reason) {
     return new Ending(null, thrown, new Answer.InDoubt(reason));
   }
 

@@ -34,7 +34,8 @@ record LimitedContext(TaskCalls code, long limitMs) implements TaskContext {
 
   @Override
   public <T> CompletableFuture<T> blocking(Callable<T> work) {
-    return code.blocking(work, limitMs, false); }
+    return code.blocking(work, limitMs, false);
+  }
 
   @Override
   public <T> CompletableFuture<T> blocking(Retry policy, Callable<T> work) {

@@ -78,11 +78,21 @@ final class OpenCalls {
     return hasHadWork && any(it -> it.kind == Kind.BLOCKING && it.underWay());
   }
 
-  /** Whether only another run can bring an answer. That run takes over the sleeps. */ boolean areAllHeldUp() { return any(it -> !it.isSleep()) && !any(it -> it.isSleep() ? it.wakeMs == TaskCall.AT_ONCE : it.underWay() || it.state == State.PAUSED); }
+  /** Whether only another run can bring an answer. That run takes over the sleeps. */
+  boolean areAllHeldUp() {
+    return any(it -> !it.isSleep())
+        && !any(
+            it ->
+                it.isSleep()
+                    ? it.wakeMs == TaskCall.AT_ONCE
+                    : it.underWay() || it.state == State.PAUSED);
+  }
 
   /** When the first sleep ends, if the code waits for nothing else. Otherwise at once. */
   long idleUntilMs() {
-    return any(it -> !it.isSleep()) ? TaskCall.AT_ONCE : all().stream().mapToLong(it -> it.wakeMs).min().orElse(TaskCall.AT_ONCE);
+    return any(it -> !it.isSleep())
+        ? TaskCall.AT_ONCE
+        : all().stream().mapToLong(it -> it.wakeMs).min().orElse(TaskCall.AT_ONCE);
   }
 
   /** The failed call that such a run ends for: one that needs mending, if there is any. */

@@ -1,15 +1,17 @@
 package dev.tern.core.task;
 
-import dev.tern.core.CallId;
 import dev.tern.api.spi.Input;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import dev.tern.api.spi.Output;
+import dev.tern.core.CallId;
+import dev.tern.core.effects.TaskStarter;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.StoredOutcome;
-import dev.tern.core.effects.TaskStarter;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
 /**
  * A task with its whole log, as it sleeps in its actor's header. *
+ *
  * @param records of the log, by their ids
  */
 record PackedTask(TaskMark mark, Map<CallId, StoredOutcome> records) {
@@ -40,14 +42,24 @@ record PackedTask(TaskMark mark, Map<CallId, StoredOutcome> records) {
   void unpack(Shard shard, long lateMs, boolean mayHaveWoken, TaskStarter.Records into) {
     int era = shard.host().cluster().topology().era();
     records.forEach(
-        (id, it) -> into.keepForTask(id, renewed(shard, it, mayHaveWoken ? it.era() : era, lateMs / 1000)));
+        (id, it) ->
+            into.keepForTask(id, renewed(shard, it, mayHaveWoken ? it.era() : era, lateMs / 1000)));
   }
 
   /** A loss that was accepted in the last {@code lateS} may have taken what the task did next. */
   static StoredOutcome renewed(Shard shard, StoredOutcome it, int era, long lateS) {
     long nowS = shard.clockS();
-    boolean predatesLoss = lateS > 0 && new StoredOutcome(nowS - lateS, 0, it.answer()).predatesLossIn(shard);
+    boolean predatesLoss =
+        lateS > 0 && new StoredOutcome(nowS - lateS, 0, it.answer()).predatesLossIn(shard);
     return new StoredOutcome(
-        nowS, it.method(), it.answer(), era, 0, it.term(), it.generation(), predatesLoss, shard.forgotten().dateMs());
+        nowS,
+        it.method(),
+        it.answer(),
+        era,
+        0,
+        it.term(),
+        it.generation(),
+        predatesLoss,
+        shard.forgotten().dateMs());
   }
 }

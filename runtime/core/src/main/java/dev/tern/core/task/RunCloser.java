@@ -23,8 +23,8 @@ final class RunCloser {
   private final List<CallAttempt> attempts = new ArrayList<>(1);
   private @Nullable CallAttempt latest;
   private boolean closed;
-private boolean hasAnsweredAhead;
-private long sleepMs;
+  private boolean hasAnsweredAhead;
+  private long sleepMs;
 
   RunCloser(HostStats stats, TaskLog log, StepWriter nextStep, Consumer<RunEnding> onEnd) {
     this.stats = stats;
@@ -75,17 +75,18 @@ private long sleepMs;
 
   /** Whether a caller still waits for the outcome, or has had it. */
   boolean isHeard() {
-    return hasAnsweredAhead || (!log.hasNoCaller() && attempts.stream().anyMatch(it -> !it.answered()));
+    return hasAnsweredAhead
+        || (!log.hasNoCaller() && attempts.stream().anyMatch(it -> !it.answered()));
   }
 
-boolean hasCallers() {
+  boolean hasCallers() {
     return !attempts.isEmpty();
   }
 
   /** Tells those who wait an outcome that follows from the log, while the run goes on. */
   void answerAhead(Answer outcome) {
     hasAnsweredAhead |= isHeard();
-attempts.forEach(it -> it.answerAfterCommit(outcome));
+    attempts.forEach(it -> it.answerAfterCommit(outcome));
     attempts.clear();
   }
 

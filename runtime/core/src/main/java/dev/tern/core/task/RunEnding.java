@@ -5,7 +5,8 @@ package dev.tern.core.task;
  *
  * @param progressed whether the run logged a step
  * @param sleepMs for how long the task has nothing to do, or 0
- */ record RunEnding(Cause cause, String reason, boolean progressed, long sleepMs) {
+ */
+record RunEnding(Cause cause, String reason, boolean progressed, long sleepMs) {
   enum Cause {
     /** Something was out of reach, full or moving, and that passes by itself. */
     WAITING,

@@ -122,11 +122,11 @@ final class RunningTasks {
       return;
     }
     TaskStorage records = storage.get();
-if (records.isAsleep(call.id())) {
-  records.release();
-  attempt.answer(UnfinishedTaskAnswers.ASLEEP);
-  return;
-}
+    if (records.isAsleep(call.id())) {
+      records.release();
+      attempt.answer(UnfinishedTaskAnswers.ASLEEP);
+      return;
+    }
     // A first attempt that was held up does not know of its retry, which may have run and been
     // undone. A caller that is merely late to hear of the restore will try again.
     if (!call.id().named() && !call.repeated() && records.mayLackRecords(call.era())) {

@@ -23,8 +23,8 @@ final class StepWriter {
 
   private int loggedCalls;
 
-/** The number of the latest sleep. No crash may start it afresh, so it needs a step. */
-private int lastSleep = -1;
+  /** The number of the latest sleep. No crash may start it afresh, so it needs a step. */
+  private int lastSleep = -1;
 
   /** Whether a later run must know what has happened since, as when work has ended. */
   private boolean mustWrite;
@@ -59,9 +59,13 @@ private int lastSleep = -1;
 
   void asked(TaskCall call) {
     if (call.kind != Kind.READ) {
-      calls.add(call); } else if (call.wakeMs > TaskCall.AT_ONCE) { lastSleep = Math.max(lastSleep, call.number); } }
+      calls.add(call);
+    } else if (call.wakeMs > TaskCall.AT_ONCE) {
+      lastSleep = Math.max(lastSleep, call.number);
+    }
+  }
 
-/** A read's time limit counts across runs only once a step has that read. */
+  /** A read's time limit counts across runs only once a step has that read. */
   void keepTimeOf(TaskCall call) {
     mustWrite |= call.number >= loggedCalls && log.hasSteps();
   }

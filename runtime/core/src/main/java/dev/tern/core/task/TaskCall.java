@@ -23,13 +23,15 @@ final class TaskCall {
 
   static final long NO_LIMIT = Long.MAX_VALUE;
 
-/** When a sleep ends that is only a look at the clock. */
-static final long AT_ONCE = 0;
+  /** When a sleep ends that is only a look at the clock. */
+  static final long AT_ONCE = 0;
 
-private static final long NO_SLEEP = -1;
+  private static final long NO_SLEEP = -1;
 
   enum Kind {
-    /** A query, a sleep or an inquiry after a receipt. It alone may leave before it is in the log. */
+    /**
+     * A query, a sleep or an inquiry after a receipt. It alone may leave before it is in the log.
+     */
     READ,
     BLOCKING,
     /** An update or another task, whose id holds in every region. */
@@ -82,12 +84,12 @@ private static final long NO_SLEEP = -1;
   long askedMs;
 
   /** For a sleep, when it ends on the region's clock. */
-long wakeMs = NO_SLEEP;
+  long wakeMs = NO_SLEEP;
 
-/** Whether it is the pause before another attempt at work. */
-boolean leadsToWork;
+  /** Whether it is the pause before another attempt at work. */
+  boolean leadsToWork;
 
-/** How often it has failed in this run, if it has a limit. */
+  /** How often it has failed in this run, if it has a limit. */
   int failures;
 
   /** Whether it asks after a receipt. */
@@ -190,9 +192,11 @@ boolean leadsToWork;
     return updates() && (state == State.FAILED || state == State.PAUSED);
   }
 
-  boolean isSleep() { return wakeMs != NO_SLEEP; }
+  boolean isSleep() {
+    return wakeMs != NO_SLEEP;
+  }
 
-boolean isTimed() {
+  boolean isTimed() {
     return limitMs != NO_LIMIT;
   }
 

@@ -1,6 +1,5 @@
 package dev.tern.core.task;
 
-import java.util.function.LongConsumer;
 import dev.tern.api.Instances;
 import dev.tern.api.Services;
 import dev.tern.api.TaskContext;
@@ -31,6 +30,7 @@ import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -59,7 +59,7 @@ final class TaskCalls {
   private final CallNumbers numbers = new CallNumbers();
   private final TaskStages stages = new TaskStages();
   private @Nullable TaskClock clock;
-private int piecesOfWork;
+  private int piecesOfWork;
 
   /** Null unless the task began under disk format 6 or older. */
   private @Nullable EarlierFingerprints earlier;
@@ -125,7 +125,7 @@ private int piecesOfWork;
     return clock;
   }
 
-TaskStages stages() {
+  TaskStages stages() {
     return stages;
   }
 
@@ -340,7 +340,8 @@ TaskStages stages() {
           log.woke(TaskClock.timeIn(answer));
           then.accept(TaskClock.timeIn(answer));
         };
-    CallContent content = new CallContent(Kind.READ, new Output().writeBoolean(wakeMs == TaskCall.AT_ONCE), null);
+    CallContent content =
+        new CallContent(Kind.READ, new Output().writeBoolean(wakeMs == TaskCall.AT_ONCE), null);
     TaskCall asked = number(content, TaskCall.NO_LIMIT, (_, _) -> {}, listener, _ -> {});
     asked.staysHome = true;
     asked.wakeMs = wakeMs;
@@ -348,7 +349,7 @@ TaskStages stages() {
     onCall.accept(asked);
   }
 
-/**
+  /**
    * A tentative update may outlive the task, and so must not depend on the floor of the task's
    * caller. Another task must know that it may be a repeat, whichever run sends it, and its log
    * must move with its actor. So both of these have {@code named} ids.

@@ -1,18 +1,19 @@
 package dev.tern.core.task;
 
-import dev.tern.api.spi.Answer;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
 import dev.tern.api.GaveUp;
-import dev.tern.api.spi.Input;
-import java.time.Instant;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import dev.tern.api.spi.Output;
-import java.util.random.RandomGenerator;
 import dev.tern.api.Retry;
-import java.util.function.Supplier;
 import dev.tern.api.TimedOut;
+import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The sleeps of one run's code, and the retries that are made of them. Both a look at the clock and
  * the end of a sleep are reads, whose answers are logged like any other. No call holds its time, so

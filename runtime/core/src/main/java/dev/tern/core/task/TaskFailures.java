@@ -50,7 +50,7 @@ record TaskFailures(Shard shard, CallAttempt first) {
     return outcome instanceof Answer.Rejected it && it.reason().equals(RESULT_TOO_LARGE.reason());
   }
 
-Answer malformed(Malformed e) {
+  Answer malformed(Malformed e) {
     if (e.getCause() != null) {
       report(e, true);
     }

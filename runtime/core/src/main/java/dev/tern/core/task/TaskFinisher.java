@@ -1,10 +1,9 @@
 package dev.tern.core.task;
 
-import dev.tern.core.CallId;
-import dev.tern.core.state.Effect;
 import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.Answer;
 import dev.tern.core.ActorId;
+import dev.tern.core.CallId;
 import dev.tern.core.caller.Caller;
 import dev.tern.core.ownership.ResidentTasks;
 import dev.tern.core.schema.Catalog;
@@ -12,6 +11,7 @@ import dev.tern.core.shard.CallAttempt;
 import dev.tern.core.shard.HostStats;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.TaskStorage;
+import dev.tern.core.state.Effect;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -35,8 +35,8 @@ public final class TaskFinisher implements ResidentTasks {
 
   private static final long TURN_EVERY_MS = 100;
 
-/** A task that sleeps with its mark must renew its log. */
-private static final long LONGEST_SLEEP_MS = 86_400_000;
+  /** A task that sleeps with its mark must renew its log. */
+  private static final long LONGEST_SLEEP_MS = 86_400_000;
 
   private static final String METHOD_MISSING =
       "this build lacks the task's type or method; deploy one that has it";
@@ -113,7 +113,8 @@ private static final long LONGEST_SLEEP_MS = 86_400_000;
         });
   }
 
-@Override public boolean restore(byte[] entry) {
+  @Override
+  public boolean restore(byte[] entry) {
     if (TaskMark.isOne(entry)) {
       MarkedTask task = marks.restore(TaskMark.of(entry));
       long pauseMs = task.restored();
@@ -185,7 +186,13 @@ private static final long LONGEST_SLEEP_MS = 86_400_000;
 
   private void ended(MarkedTask task, RunEnding ending, boolean ofShard) {
     task.ended(ending, ofShard);
-    list(task); if (ending.sleepMs() > 0) { schedule(task, Math.min(ending.sleepMs(), LONGEST_SLEEP_MS)); } else { postpone(task); } }
+    list(task);
+    if (ending.sleepMs() > 0) {
+      schedule(task, Math.min(ending.sleepMs(), LONGEST_SLEEP_MS));
+    } else {
+      postpone(task);
+    }
+  }
 
   private void list(MarkedTask task) {
     if (task.trouble() == null) {

@@ -1,10 +1,5 @@
 package dev.tern.core.task;
 
-import java.util.function.BiConsumer;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import dev.tern.core.state.StoredState;
-import dev.tern.core.state.Effect.Send;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
@@ -23,10 +18,15 @@ import dev.tern.core.shard.StoredOutcome;
 import dev.tern.core.shard.StoredOutcome.Term;
 import dev.tern.core.shard.TaskKeyStamp;
 import dev.tern.core.shard.TaskStorage;
+import dev.tern.core.state.Effect.Send;
+import dev.tern.core.state.StoredState;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -54,7 +54,7 @@ final class TaskLog {
   /** Added to that, for the first step of a task that a letter started. The letter follows. */
   private static final int HAS_LETTER = 0x10;
 
-/** What the first run drew or read, and every later run takes over. */
+  /** What the first run drew or read, and every later run takes over. */
   private record Origin(long seed, long wallMs, int birthRegion) {}
 
   /** What a task's updates have had since it began, and so must go on with. On disk by ordinal. */
@@ -80,8 +80,8 @@ final class TaskLog {
   private final TaskOutcomeLocation outcomePlace;
   private final List<TaskStep> earlier = new ArrayList<>(0);
 
-/** The steps as they are stored. */
-private final Map<CallId, StoredOutcome> records = new LinkedHashMap<>(2);
+  /** The steps as they are stored. */
+  private final Map<CallId, StoredOutcome> records = new LinkedHashMap<>(2);
 
   /** A run may outlast a restore, which then may have undone what it did at first. */
   private final int beganInEra;
@@ -92,11 +92,11 @@ private final Map<CallId, StoredOutcome> records = new LinkedHashMap<>(2);
   private Origin origin;
   private int length;
 
-/** When the code was last told the time, or 0. Its updates bear that day. */
-private long wokeMs;
+  /** When the code was last told the time, or 0. Its updates bear that day. */
+  private long wokeMs;
 
-/** What started the task, if no caller did. Its arguments are left out. */
-private @Nullable Send letter;
+  /** What started the task, if no caller did. Its arguments are left out. */
+  private @Nullable Send letter;
 
   /** How many of the {@link #earlier} steps are from before the latest restore. */
   private int outlivedRestore;
@@ -174,7 +174,8 @@ private @Nullable Send letter;
         (index, value) ->
             records.put(
                 recordId(name.id(), 0, index),
-                new StoredOutcome(0, letter.method(), new Answer.Confirmed(0, value), 0, Term.LASTING));
+                new StoredOutcome(
+                    0, letter.method(), new Answer.Confirmed(0, value), 0, Term.LASTING));
     add.accept(0, out.toBytes());
     boolean large = letter.arguments().length > TaskMark.MOST_ARGUMENT_BYTES;
     if (large) {
@@ -183,7 +184,8 @@ private @Nullable Send letter;
     byte[] inMark = large ? null : letter.arguments();
     long dateMs = shard.forgotten().dateMs();
     return new PackedTask(
-        new TaskMark(name, letter.method(), 0, letter.player(), dateMs, wallMs, inMark, 0), records);
+        new TaskMark(name, letter.method(), 0, letter.player(), dateMs, wallMs, inMark, 0),
+        records);
   }
 
   private static Send withArguments(Send it, byte[] arguments) {
@@ -212,14 +214,18 @@ private @Nullable Send letter;
   /** For a task that sleeps where it is: starts the terms of its records afresh, now and then. */
   void renew() {
     if (records.values().stream().anyMatch(it -> it.ageS(shard.clockS()) > FINISHABLE_FOR_S / 8)) {
-      packed().records().forEach((id, it) -> storage.keep(id, PackedTask.renewed(shard, it, it.era(), 0)));
+      packed()
+          .records()
+          .forEach((id, it) -> storage.keep(id, PackedTask.renewed(shard, it, it.era(), 0)));
     }
   }
 
   private PackedTask packed() {
     Map<CallId, StoredOutcome> all = new LinkedHashMap<>(records);
     if (hasLargeArguments()) {
-      all.put(recordId(call.id(), 0, ARGUMENTS), recordOf(new Answer.Confirmed(0, call.arguments()), Term.LASTING));
+      all.put(
+          recordId(call.id(), 0, ARGUMENTS),
+          recordOf(new Answer.Confirmed(0, call.arguments()), Term.LASTING));
     }
     return new PackedTask(newMark(), all);
   }
@@ -233,7 +239,7 @@ private @Nullable Send letter;
     wokeMs = wallMs;
   }
 
-/** Reads what earlier runs left, and passes on the task's answer if that is settled. */
+  /** Reads what earlier runs left, and passes on the task's answer if that is settled. */
   void load(Consumer<@Nullable Answer> then) {
     outcomePlace.recall(
         found -> {
@@ -456,7 +462,10 @@ private @Nullable Send letter;
     CallId child = id.withClient(id.client() ^ origin.seed()).child(call.actor(), ordinal);
     // A task that began under disk format 3 goes on under the ids that it had there.
     boolean old = !earlier.isEmpty() && earlier.getFirst().sent().generation() == 0;
-    int day = vintage.compareTo(Vintage.HOLDS_AND_DAYS) >= 0 ? CallId.dayAt(Math.max(origin.wallMs(), wokeMs)) : 0;
+    int day =
+        vintage.compareTo(Vintage.HOLDS_AND_DAYS) >= 0
+            ? CallId.dayAt(Math.max(origin.wallMs(), wokeMs))
+            : 0;
     return old || numbersUpdates() ? child : child.asAwaited(day);
   }
 
@@ -474,7 +483,7 @@ private @Nullable Send letter;
           if (found instanceof Answer.Confirmed stored) {
             Input in = new Input(Objects.requireNonNull(stored.result()));
             records.put(stepId(length), memory);
-if (length++ == 0) {
+            if (length++ == 0) {
               origin = new Origin(in.readLong(), in.readLong(), in.readVarInt());
             }
             long ageS = memory.ageS(shard.clockS());
@@ -491,7 +500,7 @@ if (length++ == 0) {
                 TaskStep.read(in, shard.clockS(), ageS, shard.host().wallClocks().now());
             int marked = in.remaining() > 0 ? in.readByte() : Vintage.NO_HOLDS.ordinal();
             vintage = Vintage.ALL[marked & ~(HAS_DIGEST | ONLY_OUTCOMES | HAS_LETTER)];
-letter = (marked & HAS_LETTER) != 0 ? Send.read(in) : letter;
+            letter = (marked & HAS_LETTER) != 0 ? Send.read(in) : letter;
             if ((marked & HAS_DIGEST) != 0) {
               step = step.withDigest(CallsDigest.read(in));
             } else if ((marked & ONLY_OUTCOMES) != 0) {
@@ -574,9 +583,14 @@ letter = (marked & HAS_LETTER) != 0 ? Send.read(in) : letter;
       Answer arguments = new Answer.Confirmed(0, call.arguments());
       keep(recordId(call.id(), 0, ARGUMENTS), arguments, Term.LASTING);
     }
-    marks.put(newMark()); }
+    marks.put(newMark());
+  }
 
-private TaskMark newMark() { byte[] inMark = hasLargeArguments() ? null : call.arguments(); return new TaskMark( name, call.method(), call.floor(), caller, bornMs(), origin.wallMs(), inMark, 0); }
+  private TaskMark newMark() {
+    byte[] inMark = hasLargeArguments() ? null : call.arguments();
+    return new TaskMark(
+        name, call.method(), call.floor(), caller, bornMs(), origin.wallMs(), inMark, 0);
+  }
 
   private boolean hasLargeArguments() {
     return call.arguments().length > TaskMark.MOST_ARGUMENT_BYTES;
@@ -586,9 +600,16 @@ private TaskMark newMark() { byte[] inMark = hasLargeArguments() ? null : call.a
     return !shard.batchFull() && storage.isCurrent();
   }
 
-  private StoredOutcome keep(CallId id, Answer value, Term term) { StoredOutcome record = recordOf(value, term); storage.keep(id, record); return record; }
+  private StoredOutcome keep(CallId id, Answer value, Term term) {
+    StoredOutcome record = recordOf(value, term);
+    storage.keep(id, record);
+    return record;
+  }
 
-private StoredOutcome recordOf(Answer value, Term term) { return new StoredOutcome(shard.clockS(), call.method(), value, beganInEra, term).bornAt(bornMs()); }
+  private StoredOutcome recordOf(Answer value, Term term) {
+    return new StoredOutcome(shard.clockS(), call.method(), value, beganInEra, term)
+        .bornAt(bornMs());
+  }
 
   private long bornMs() {
     return Math.max(call.bornMs(), runDateMs);

@@ -34,12 +34,12 @@ final class TaskMarks {
 
   private record Method(int type, int id) {}
 
-private final Shard shard;
+  private final Shard shard;
   private final BudgetShare memory;
   private final Map<ActorId, OfActor> byActor = new HashMap<>(0);
   private final Set<MarkedTask> stuck = new LinkedHashSet<>(0);
-private final Map<Method, Integer> countByMethod = new HashMap<>(0);
-private int count;
+  private final Map<Method, Integer> countByMethod = new HashMap<>(0);
+  private int count;
 
   TaskMarks(Shard shard) {
     this.shard = shard;
@@ -57,7 +57,9 @@ private int count;
       return true;
     }
     ByteBudget ofHost = shard.host().budgets().taskMarks();
-    return !ofHost.exceeded() && !crowdsOutOthers(new Method(name.actor().type(), method), ofHost) && ofActorBytes < (ofHost.halfUsed() ? MODEST_BYTES : ROOM_BYTES);
+    return !ofHost.exceeded()
+        && !crowdsOutOthers(new Method(name.actor().type(), method), ofHost)
+        && ofActorBytes < (ofHost.halfUsed() ? MODEST_BYTES : ROOM_BYTES);
   }
 
   /** The last eighth of the room is not for a method that has most of this shard's marks. */
@@ -66,7 +68,7 @@ private int count;
         && 2 * countByMethod.getOrDefault(method, 0) > count;
   }
 
-void discard() {
+  void discard() {
     memory.end();
   }
 
@@ -99,7 +101,7 @@ void discard() {
     OfActor all = byActor.computeIfAbsent(mark.name().actor(), _ -> new OfActor());
     all.tasks.put(mark.name(), task);
     all.weightBytes += mark.weightBytes();
-count(mark, 1);
+    count(mark, 1);
     memory.take(mark.weightBytes() + HEAP_OVERHEAD_BYTES);
     return task;
   }
@@ -121,16 +123,17 @@ count(mark, 1);
 
   private void count(TaskMark mark, int change) {
     count += change;
-    countByMethod.merge(new Method(mark.name().actor().type(), mark.method()), change, Integer::sum);
+    countByMethod.merge(
+        new Method(mark.name().actor().type(), mark.method()), change, Integer::sum);
   }
 
-private boolean forget(TaskName name) {
+  private boolean forget(TaskName name) {
     if (!(byActor.get(name.actor()) instanceof OfActor all
         && all.tasks.remove(name) instanceof MarkedTask task)) {
       return false;
     }
     all.weightBytes -= task.mark.weightBytes();
-count(task.mark, -1);
+    count(task.mark, -1);
     memory.take(-task.mark.weightBytes() - HEAP_OVERHEAD_BYTES);
     stuck.remove(task);
     if (all.tasks.isEmpty()) {

@@ -1,7 +1,5 @@
 package dev.tern.core.task;
 
-import dev.tern.core.shard.TaskStorage;
-import dev.tern.core.state.Effect.Send;
 import static dev.tern.core.task.UnfinishedTaskAnswers.CUT_SHORT;
 import static dev.tern.core.task.UnfinishedTaskAnswers.DIVERGED;
 import static dev.tern.core.task.UnfinishedTaskAnswers.QUARANTINED;
@@ -19,6 +17,8 @@ import dev.tern.core.shard.CallAttempt;
 import dev.tern.core.shard.HostStats;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.SlowCalls;
+import dev.tern.core.shard.TaskStorage;
+import dev.tern.core.state.Effect.Send;
 import dev.tern.core.state.LiveState;
 import dev.tern.core.task.RunEnding.Cause;
 import dev.tern.core.task.RunPhase.Halted;
@@ -51,7 +51,7 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run, TimeLimits.Run {
   /** A task that has nothing to do for so long leaves memory. */
   private static final long SHORTEST_ABSENCE_MS = 10_000;
 
-private final Shard shard;
+  private final Shard shard;
   private final CallAttempt first;
   private final ActorType<?> type;
   private final TaskFailures failures;
@@ -71,10 +71,11 @@ private final Shard shard;
   private RunPhase phase = new Replaying();
   private boolean hasReadLog;
   private boolean advancing;
-private boolean awaitsHeader;
+  private boolean awaitsHeader;
 
-/** Null except within a turn of the actor. */
-private TaskStorage.@Nullable Header header;
+  /** Null except within a turn of the actor. */
+  private TaskStorage.@Nullable Header header;
+
   private @Nullable CompletableFuture<byte[]> running;
 
   TaskRun(
@@ -213,7 +214,8 @@ private TaskStorage.@Nullable Header header;
     }
   }
 
-@Override public void replayed(TaskStep step) {
+  @Override
+  public void replayed(TaskStep step) {
     nextStep.replayed(step);
     limits.replayed(step);
   }
@@ -234,7 +236,7 @@ private TaskStorage.@Nullable Header header;
       nextStep.retract(leftOut);
     }
     open.all().stream().filter(TaskCall::isTimed).forEach(limits::resume);
-open.all().stream().filter(TaskCall::isSleep).forEach(limits::wake);
+    open.all().stream().filter(TaskCall::isSleep).forEach(limits::wake);
     List<TaskCall> unsent =
         open.all().stream()
             .filter(it -> it.underWay() && (it.logged || it.kind == Kind.READ))
@@ -283,7 +285,11 @@ open.all().stream().filter(TaskCall::isSleep).forEach(limits::wake);
       log.delayMove();
     }
     if (call.kind != Kind.READ) {
-      advanceSoon(); } else if (!replaying && call.isSleep()) { limits.wake(call); advanceSoon(); } else if (!replaying) {
+      advanceSoon();
+    } else if (!replaying && call.isSleep()) {
+      limits.wake(call);
+      advanceSoon();
+    } else if (!replaying) {
       sender.send(call);
     }
   }
@@ -445,7 +451,11 @@ open.all().stream().filter(TaskCall::isSleep).forEach(limits::wake);
     if (nextStep.isDue()) {
       logStep();
     } else if (open.areAllHeldUp()) {
-      heldUp(); } else if (sleepMs() >= SHORTEST_ABSENCE_MS && !open.hasUnloggedResult()) { sleep(); } }
+      heldUp();
+    } else if (sleepMs() >= SHORTEST_ABSENCE_MS && !open.hasUnloggedResult()) {
+      sleep();
+    }
+  }
 
   private long sleepMs() {
     long untilMs = open.idleUntilMs();
@@ -475,10 +485,9 @@ open.all().stream().filter(TaskCall::isSleep).forEach(limits::wake);
     return awaitsHeader;
   }
 
-  
   private void advanceWith(TaskStorage.Header ofActor) {
     awaitsHeader = false;
-    
+
     header = ofActor;
     advance();
     header = null;
@@ -519,7 +528,7 @@ open.all().stream().filter(TaskCall::isSleep).forEach(limits::wake);
       return;
     }
     // A step may run an update of the actor, which must not come in the midst of its turn.
-if (shard.batchFull() || header != null) {
+    if (shard.batchFull() || header != null) {
       shard.afterCommit(this::advanceSoon);
     } else if (nextStep.write() instanceof List<TaskCall> logged) {
       noteWork();
@@ -532,7 +541,10 @@ if (shard.batchFull() || header != null) {
 
   /** A task that gave this one a key could not submit it anew, for that key would stay lost. */
   private void heldUp() {
-    if (phase instanceof Running && open.areWhollyLost() && !log.hasKeyFromTask() && log.letter() == null) {
+    if (phase instanceof Running
+        && open.areWhollyLost()
+        && !log.hasKeyFromTask()
+        && log.letter() == null) {
       open.all().forEach(it -> releases.heard(it, Objects.requireNonNull(it.failure)));
       finish(Objects.requireNonNull(open.all().iterator().next().failure));
     } else if (open.hasUnloggedResult() && open.worstFailure() != null) {
@@ -575,7 +587,7 @@ if (shard.batchFull() || header != null) {
     return !(outcome instanceof Answer.Confirmed) && !TaskFailures.isOnlyTooLarge(outcome);
   }
 
-/** Leaves in the log what the next run will need. */
+  /** Leaves in the log what the next run will need. */
   private void saveProgress() {
     if (closer.closed() || phase instanceof Replaying) {
       return;

@@ -102,9 +102,11 @@ record TaskStep(
     return !isAmendment() && !onlyOutcomes;
   }
 
-  boolean predatesDigests() { return fixesCalls() && digest == null; }
+  boolean predatesDigests() {
+    return fixesCalls() && digest == null;
+  }
 
-boolean isAmendment() {
+  boolean isAmendment() {
     return !amended.isEmpty();
   }
 

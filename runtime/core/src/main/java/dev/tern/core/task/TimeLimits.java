@@ -31,7 +31,8 @@ final class TimeLimits {
 
     void timedOut(TaskCall call);
 
-void answered(TaskCall call, Answer answer); }
+    void answered(TaskCall call, Answer answer);
+  }
 
   private final Shard shard;
   private final PacedAnswers turns;
@@ -83,7 +84,7 @@ void answered(TaskCall call, Answer answer); }
     when(sleep, nowMs(), Math.clamp(sleep.wakeMs - wallMs(), 0, LONGEST_TIMER_MS), look);
   }
 
-boolean isOverdue(TaskCall call) {
+  boolean isOverdue(TaskCall call) {
     return call.isTimed() && leftMs(call) <= 0;
   }
 
@@ -138,9 +139,11 @@ boolean isOverdue(TaskCall call) {
     return call.limitMs - (nowMs() - call.askedMs);
   }
 
-  private long wallMs() { return shard.host().regionClock().nowMs(); }
+  private long wallMs() {
+    return shard.host().regionClock().nowMs();
+  }
 
-private long nowMs() {
+  private long nowMs() {
     return shard.host().loop().millis();
   }
 }

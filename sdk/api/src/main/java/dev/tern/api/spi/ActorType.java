@@ -61,7 +61,11 @@ public interface ActorType<A> {
     return hasEffects();
   }
 
-  /** Whether an actor may have a reminder: its own, or one that ends a presence or wakes a task. */ default boolean mayHaveReminders() { return hasEffects() || hasPresence() || methods().stream().anyMatch(it -> it.kind() == ActorMethod.Kind.TASK);
+  /** Whether an actor may have a reminder: its own, or one that ends a presence or wakes a task. */
+  default boolean mayHaveReminders() {
+    return hasEffects()
+        || hasPresence()
+        || methods().stream().anyMatch(it -> it.kind() == ActorMethod.Kind.TASK);
   }
 
   /** For how long an actor lives on without an update, or 0 for ever. */

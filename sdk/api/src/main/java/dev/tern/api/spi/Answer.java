@@ -79,11 +79,15 @@ public sealed interface Answer {
   /** Not applied by this attempt. Safe to retry. */
   record Refused(Cause cause, String reason) implements Answer {}
 
-  /** Cut short while its commit was on the way. A retry by the same id tells which way it went.
+  /**
+   * Cut short while its commit was on the way. A retry by the same id tells which way it went.
    *
    * @param key for a task that was called with no idempotency key, one that repeats the call
-   */ record InDoubt(String reason, @Nullable String key) implements Answer {
-    public InDoubt(String reason) { this(reason, null); }
+   */
+  record InDoubt(String reason, @Nullable String key) implements Answer {
+    public InDoubt(String reason) {
+      this(reason, null);
+    }
   }
 
   /** The request is wrong, and the reason says how to mend it. */

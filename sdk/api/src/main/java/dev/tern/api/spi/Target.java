@@ -145,7 +145,12 @@ public record Target(
           && (answer instanceof Answer.Confirmed || answer instanceof Answer.Tentative)) {
         throw failure;
       }
-      future.completeExceptionally(failure instanceof InDoubt && idempotencyKey != null && answer instanceof Answer.InDoubt it ? new InDoubt(it.reason(), idempotencyKey) : failure);
+      future.completeExceptionally(
+          failure instanceof InDoubt
+                  && idempotencyKey != null
+                  && answer instanceof Answer.InDoubt it
+              ? new InDoubt(it.reason(), idempotencyKey)
+              : failure);
     }
   }
 

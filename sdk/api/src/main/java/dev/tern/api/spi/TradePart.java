@@ -36,7 +36,9 @@ public record TradePart(int type, String key, int method, byte[] arguments) {
       require(letter.key() != null, "a trade has no self(); use to(context.key())");
       require(Utf8.canEncode(letter.key()), "a key has half of a surrogate pair");
       require(letter.otherwise() == null, "a part of a trade has no orElse");
-require(letter.method().kind() == ActorMethod.Kind.UPDATE, "a part of a trade is an update, and no task");
+      require(
+          letter.method().kind() == ActorMethod.Kind.UPDATE,
+          "a part of a trade is an update, and no task");
       require(
           type.instances() == Instances.SINGLE,
           "only single-instance actors trade; let one of them send a letter to " + type.name());

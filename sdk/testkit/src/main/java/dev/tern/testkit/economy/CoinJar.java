@@ -10,6 +10,7 @@ import dev.tern.api.Task;
 import dev.tern.api.TaskContext;
 import dev.tern.api.Update;
 import dev.tern.api.UpdateContext;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -40,6 +41,29 @@ public class CoinJar {
   public static CompletableFuture<Void> pay(TaskContext context, int tag, String from, String to) {
     return CoinJarRef.of(context, from)
         .note(-tag)
+        .thenCompose(_ -> CoinJarRef.of(context, to).note(tag));
+  }
+
+  /** As {@link #give}, by way of a task that first sleeps. */
+  @Update
+  public void pledge(UpdateContext context, int tag, String to, int sleepS) {
+    tags.add(-tag);
+    context.send(CoinJarRef.to(to).collect(tag, sleepS));
+  }
+
+  @Task
+  public static CompletableFuture<Void> collect(TaskContext context, int tag, int sleepS) {
+    return context
+        .sleep(Duration.ofSeconds(sleepS))
+        .thenCompose(_ -> CoinJarRef.of(context, context.key()).note(tag));
+  }
+
+  @Task
+  public static CompletableFuture<Void> payLater(
+      TaskContext context, int tag, String from, String to, int sleepS) {
+    return CoinJarRef.of(context, from)
+        .note(-tag)
+        .thenCompose(_ -> context.sleep(Duration.ofSeconds(sleepS)))
         .thenCompose(_ -> CoinJarRef.of(context, to).note(tag));
   }
 

@@ -132,7 +132,8 @@ public final class EconomyWorkload {
       case 3 -> update(client, LandRegistryRef.Requests.note(REGISTRY, tag), AtRisk.OF_NONE);
       case 4 ->
           update(client, NoticeBoardRef.Requests.note(pick(BOARDS), tag), AtRisk.OF_OWN_REGION);
-      case 5, 6, 7 -> transfer(client, CoinJarRef.Requests.give(purse, tag, other));
+      case 5, 6 -> transfer(client, CoinJarRef.Requests.give(purse, tag, other));
+      case 7 -> transfer(client, CoinJarRef.Requests.pledge(purse, tag, other, tag % 2 * 11));
       case 8 -> transfer(client, CoinJarRef.Requests.pay(pick(purses), tag, purse, other));
       case 9 -> transfer(client, CoinJarRef.Requests.trade(purse, tag, other));
       case 10 -> transfer(client, CoinJarRef.Requests.donate(purse, tag, pick(BOARDS)));

@@ -27,6 +27,10 @@ public record Job(long id, String path, List<Branch> branches) {
     LOOK_UP_SORTED,
     /** Posts what blocking work gave, which no log can hold. A later run must not do it again. */
     LOOK_UP_OBJECT,
+    /** Posts, sleeps for long enough to leave memory or not, and posts the time of its waking. */
+    SLEEP,
+    /** Posts whether work that mostly fails came through under its policy. */
+    RETRY,
     /** Calls a task of another actor. */
     NEST,
     /** Posts to a multi-instance actor, whose ids hold in one region only. */
@@ -51,10 +55,10 @@ public record Job(long id, String path, List<Branch> branches) {
       String step = path + i;
       List<String> endings =
           switch (branches.get(i).kind()) {
-            case COLLECT, CHOOSE, DRAW, LOOK_UP, POOL -> List.of("", "a");
+            case COLLECT, CHOOSE, DRAW, LOOK_UP, POOL, SLEEP -> List.of("", "a");
             case TWINS -> List.of("=", "a", "b");
             case MINT -> List.of("", "a", "b");
-            case LOOK_UP_SORTED, LOOK_UP_OBJECT, RECOVER -> List.of("");
+            case LOOK_UP_SORTED, LOOK_UP_OBJECT, RECOVER, RETRY -> List.of("");
             case NEST, NEST_IN_POOL -> List.of(".0", ".0a", ".1", ".1a", ".1b");
             case STRAY -> List.of("a");
             case GAMBLE -> List.of();

@@ -3,6 +3,7 @@ package dev.tern.testkit.tasks;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tern.api.Rejected;
+import dev.tern.api.Retry;
 import dev.tern.api.TaskContext;
 import dev.tern.api.Tentative;
 import dev.tern.testkit.tasks.Job.Branch;
@@ -21,6 +22,9 @@ final class JobRun {
   static final String POOL = "pool";
   private static final String NOWHERE = "~99~nobody";
   static final String MINTED = "minted ";
+
+  private static final Retry RETRIES =
+      Retry.attempts(3).pausing(Duration.ofMillis(200), Duration.ofSeconds(1));
 
   private record Found(long value) {}
 
@@ -65,7 +69,7 @@ final class JobRun {
               .thenCompose(_ -> post(step + "a", it.other(), context.random().nextInt()));
       case LOOK_UP ->
           context
-              .blocking(() -> new Found(lookUp(outside)))
+              .blocking(() -> new Found(lookUp(outside, 20)))
               .thenCompose(found -> post(step, it.wallet(), found))
               .thenCompose(count -> own(step + "a", count));
       case LOOK_UP_SORTED ->
@@ -73,6 +77,15 @@ final class JobRun {
               .blocking(() -> new TreeSet<>(List.of(it.wallet(), it.other())))
               .thenCompose(found -> post(step, found.first(), ""));
       case LOOK_UP_OBJECT -> lookUpObject(step, it.wallet());
+      case SLEEP ->
+          post(step, it.wallet(), "")
+              .thenCompose(count -> context.sleep(Duration.ofMillis(count % 2 == 0 ? 14_000 : 300)))
+              .thenCompose(woken -> post(step + "a", it.other(), woken));
+      case RETRY ->
+          context
+              .blocking(RETRIES, () -> lookUp(outside, 2))
+              .exceptionally(_ -> 0L)
+              .thenCompose(found -> post(step, it.wallet(), found));
       case NEST ->
           WalletRef.of(context, it.wallet()).work(nested(step, it)).thenAccept(made::addAll);
       case POOL -> pool(step).thenCompose(count -> own(step + "a", count));
@@ -117,8 +130,8 @@ final class JobRun {
         .exceptionally(_ -> false);
   }
 
-  private static long lookUp(RandomGenerator outside) throws IOException {
-    if (outside.nextInt(20) == 0) {
+  private static long lookUp(RandomGenerator outside, int failsOneIn) throws IOException {
+    if (outside.nextInt(failsOneIn) == 0) {
       throw new IOException("the database is away");
     }
     return outside.nextLong();

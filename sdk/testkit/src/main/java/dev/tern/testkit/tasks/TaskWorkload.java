@@ -1,5 +1,6 @@
 package dev.tern.testkit.tasks;
 
+import dev.tern.api.Instances;
 import dev.tern.api.Services;
 import dev.tern.api.View;
 import dev.tern.api.spi.ActorType;
@@ -41,9 +42,12 @@ public final class TaskWorkload {
   /** One job, and all that its callers were told for good. */
   private static final class Submitted {
     final Job job;
-    final Request request;
+    Request request;
     final List<List<Posting>> confirmations = new ArrayList<>();
     @Nullable Answer last;
+
+    /** Whether an update was confirmed whose letter starts it. */
+    boolean ordered;
 
     Submitted(Job job, Request request) {
       this.job = job;
@@ -139,8 +143,10 @@ public final class TaskWorkload {
 
   /** One that breaks the rules may be listed for the operator instead. */
   private boolean isHalfDone(Submitted it, @Nullable List<Posting> found) {
-    return found != null
-        && !found.stream().map(Posting::step).toList().containsAll(it.job.certainSteps())
+    if (found == null) {
+      return it.ordered && !isRightlyListed(it);
+    }
+    return !found.stream().map(Posting::step).toList().containsAll(it.job.certainSteps())
         && !isRightlyListed(it);
   }
 
@@ -203,6 +209,16 @@ public final class TaskWorkload {
         world.chance(0.15)
             ? SharedWalletRef.Requests.work(JobRun.POOL, job)
             : WalletRef.Requests.work(pick(wallets), job);
+    if (world.chance(0.25)) {
+      Submitted byLetter = new Submitted(job, request);
+      jobs.add(byLetter);
+      client()
+          .caller()
+          .call(
+              WalletRef.Requests.order(pick(wallets), job, request.key()),
+              answer -> byLetter.ordered = answer instanceof Answer.Confirmed);
+      return;
+    }
     Submitted submitted =
         new Submitted(
             job, world.chance(0.6) ? request.withIdempotencyKey("job-" + job.id()) : request);
@@ -233,6 +249,12 @@ public final class TaskWorkload {
     it.last = answer;
     if (answer instanceof Answer.Confirmed confirmed) {
       it.confirmations.add(WalletType.WORK.decode(Objects.requireNonNull(confirmed.result())));
+    }
+    if (answer instanceof Answer.InDoubt doubt && doubt.key() instanceof String key) {
+      // Half await the outcome by the key that they were given, if the actor knows it in any
+      // region.
+      boolean isSingle = it.request.method().type().instances() == Instances.SINGLE;
+      it.request = isSingle && world.chance(0.5) ? it.request.withIdempotencyKey(key) : it.request;
     }
     return switch (answer) {
       case Answer.Refused _ -> false;

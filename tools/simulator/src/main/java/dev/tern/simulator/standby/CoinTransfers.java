@@ -72,7 +72,8 @@ final class CoinTransfers {
     String to = sites.any(jars.stream().filter(it -> !it.equals(from)).toList());
     Request request =
         switch (world.random().nextInt(6)) {
-          case 0, 1 -> CoinJarRef.Requests.give(from, tag, to);
+          case 0 -> CoinJarRef.Requests.give(from, tag, to);
+          case 1 -> CoinJarRef.Requests.pledge(from, tag, to, tag % 3 * 6);
           case 2 -> CoinJarRef.Requests.pay(sites.any(jars), tag, from, to);
           case 3 -> CoinJarRef.Requests.trade(from, tag, to);
           case 4 -> CoinJarRef.Requests.donate(from, tag, sites.any(BOARDS));
