@@ -39,7 +39,7 @@ final class BlockingCheck implements TaskListener {
   private static final String CHAIN =
       "In a @Task, chain the future with thenCompose or thenApply and return it, or use resultNow() if it is surely done. In an update, send a letter";
   private static final String REMIND =
-      "To act later, use an UpdateContext's remind or startTimer. In a @Task, put the work in context.blocking(() -> ...)";
+      "To act later, use an UpdateContext's remind or startTimer. In a @Task, use context.sleep, or put the work in context.blocking(() -> ...)";
 
   private record Blocker(String type, Set<String> methods, String remedy) {}
 
