@@ -67,9 +67,11 @@ A cluster whose second region has left must not wait for it after every power cu
 | --- | --- |
 | Remove the file once the configuration no longer lists the region that left | Disks that were copied before that still have it, and an operator may never tidy the list. |
 | Keep in the file the nodes that were listed, for good, and have the next region listed at another address | Built, and it leaves no gap. But a region could then not rejoin on its own machines, which `ForeignDiskIT` does and the manual allows. |
-| **Keep those nodes, and forget each that is taken off the list** | Chosen. Any other address is asked, and so is the same one if the list was tidied before the disk was copied. |
+| Keep those nodes, and forget each that is taken off the list | Chosen at first. But a disk that was copied before the list was tidied did not ask a region that rejoined at the same address. |
+| Refuse the join until the list has been tidied | An operator would tidy it just before the join, so nearly every copy would still be from before. |
+| **Keep those nodes until `store.rejoins` is raised, and refuse a join at their addresses until then** | Chosen. The configuration then differs from what any earlier disk has run with, so each asks. |
 
-If it was not, the disk and the configuration are both just those of a lone region after a power cut. The fault model says so.
+`OldDirectoryTest#itComesBackAtItsAddressOnlyOnceDisksFromBetweenWouldAskIt` has the last. A local cluster gives a returning region new ports, and needs no such step.
 
 The hosts had the same gap, which nobody had named. They counted a region that had left as company, and so confirmed from the old store without asking the directory.
 
