@@ -118,7 +118,14 @@ final class JobRun {
               return new AtomicReference<>(wallet);
             })
         .thenCompose(found -> post(step, found.toString(), ""))
-        .thenRun(() -> outside.posted().add(name));
+        .thenRun(
+            () -> {
+              // An update of the task's own actor is answered before it is saved, with the step
+              // that it shares.
+              if (!wallet.equals(context.key())) {
+                outside.posted().add(name);
+              }
+            });
   }
 
   private static CompletableFuture<Boolean> failInVain(TaskContext context, Exception failure) {

@@ -144,7 +144,7 @@ public final class TaskWorkload {
   /** One that breaks the rules may be listed for the operator instead. */
   private boolean isHalfDone(Submitted it, @Nullable List<Posting> found) {
     if (found == null) {
-      return it.ordered && !isRightlyListed(it);
+      return it.ordered && isHalfDone(it, List.of());
     }
     return !found.stream().map(Posting::step).toList().containsAll(it.job.certainSteps())
         && !isRightlyListed(it);
