@@ -1,5 +1,6 @@
 package dev.tern.core.task;
 
+import dev.tern.api.GaveUp;
 import dev.tern.api.Rejected;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
@@ -9,6 +10,7 @@ import dev.tern.api.spi.TaskHooks.KnownWork;
 import dev.tern.core.port.Loop;
 import dev.tern.core.task.WorkResults.Tag;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -26,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * other can go on. Disk formats up to 7 logged no bytes, and such work is done again.
  */
 final class BlockingCall<T> {
-  private static final String NO_ROOM = "too much blocking work is under way";
+  private static final String NO_ROOM = "too much of this blocking work is under way";
 
   private record Ending(@Nullable Object result, @Nullable Throwable thrown, Answer answer) {}
 
@@ -35,6 +37,10 @@ final class BlockingCall<T> {
   private final ClassLoader application;
   private final TaskFailures failures;
   private final KnownWork<T> work;
+
+  /** Whether any exception is its last word, as a {@link GaveUp}. */
+  private final boolean isOneAttempt;
+
   private @Nullable Ending ending;
 
   BlockingCall(
@@ -42,7 +48,9 @@ final class BlockingCall<T> {
       ClassLoader application,
       TaskFailures failures,
       Callable<T> work,
+      boolean isOneAttempt,
       CompletableFuture<T> future) {
+    this.isOneAttempt = isOneAttempt;
     this.future = future;
     this.loop = loop;
     this.application = application;
@@ -62,10 +70,10 @@ final class BlockingCall<T> {
             Ending last = lastWord();
             loop.execute(() -> end.accept(last));
           } catch (Throwable e) {
-            loop.execute(() -> end.accept(failure(e, failures.report(e, true))));
+            loop.execute(() -> end.accept(threw(e)));
           }
         };
-    if (!loop.offload(errand)) {
+    if (!loop.offload(List.of(failures.first().call().method(), work.site()), errand)) {
       loop.execute(() -> end.accept(failure(new IllegalStateException(NO_ROOM), NO_ROOM)));
     }
   }
@@ -143,6 +151,11 @@ final class BlockingCall<T> {
     return read(
         new Answer.Confirmed(
             0, out.writeBytes(ExceptionBytes.write(thrown, application)).toBytes()));
+  }
+
+  private Ending threw(Throwable thrown) {
+    String reason = failures.report(thrown, true);
+    return isOneAttempt ? rejected(new GaveUp(reason)) : failure(thrown, reason);
   }
 
   private static Ending failure(Throwable thrown, String reason) {
