@@ -2,6 +2,7 @@ package dev.tern.lanternfall;
 
 import dev.tern.api.Context;
 import dev.tern.api.Rejected;
+import dev.tern.api.Retry;
 import dev.tern.api.Services;
 import dev.tern.api.TaskContext;
 import dev.tern.api.spi.ActorMethod;
@@ -75,6 +76,21 @@ record InMemoryTern(Map<String, byte[]> states, RandomGenerator random, String k
     } catch (Exception e) {
       return CompletableFuture.failedFuture(e);
     }
+  }
+
+  @Override
+  public <T> CompletableFuture<T> blocking(Retry policy, Callable<T> work) {
+    return blocking(work);
+  }
+
+  @Override
+  public CompletableFuture<Instant> sleep(Duration time) {
+    return sleepUntil(now().plus(time));
+  }
+
+  @Override
+  public CompletableFuture<Instant> sleepUntil(Instant time) {
+    return CompletableFuture.completedFuture(time);
   }
 
   /** No call takes any time here. */

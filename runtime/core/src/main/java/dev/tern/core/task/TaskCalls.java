@@ -30,6 +30,7 @@ import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -57,6 +58,7 @@ final class TaskCalls {
   private final Catalog catalog;
   private final CallNumbers numbers = new CallNumbers();
   private final TaskStages stages = new TaskStages();
+  private @Nullable TaskClock clock;
   private int piecesOfWork;
 
   /** Null unless the task began under disk format 6 or older. */
@@ -116,6 +118,13 @@ final class TaskCalls {
     return numbers;
   }
 
+  TaskClock clock() {
+    if (clock == null) {
+      clock = new TaskClock(this, log);
+    }
+    return clock;
+  }
+
   TaskStages stages() {
     return stages;
   }
@@ -123,7 +132,7 @@ final class TaskCalls {
   /** Call this before the code starts, with the steps that it is to be told again. */
   void expect(List<TaskStep> steps) {
     numbers.expect(steps);
-    if (!steps.isEmpty() && steps.getFirst().digest() == null) {
+    if (!steps.isEmpty() && steps.getFirst().predatesDigests()) {
       earlier = new EarlierFingerprints(catalog, fingerprint);
     }
   }
@@ -308,9 +317,9 @@ final class TaskCalls {
     read(content, false, limitMs, then -> caller.inquire(receipt, then), listener);
   }
 
-  <T> CompletableFuture<T> blocking(Callable<T> work, long limitMs) {
+  <T> CompletableFuture<T> blocking(Callable<T> work, long limitMs, boolean isOneAttempt) {
     BlockingCall<T> blocking =
-        new BlockingCall<>(loop, application, failures, work, stages.create());
+        new BlockingCall<>(loop, application, failures, work, isOneAttempt, stages.create());
     piecesOfWork++;
     TaskCall asked =
         number(
@@ -322,6 +331,22 @@ final class TaskCalls {
     asked.work = blocking;
     onCall.accept(asked);
     return blocking.future;
+  }
+
+  /** Tells the time once it is {@code wakeMs}. If work is to follow, the task's end waits. */
+  void sleep(long wakeMs, boolean leadsToWork, LongConsumer then) {
+    Consumer<Answer> listener =
+        answer -> {
+          log.woke(TaskClock.timeIn(answer));
+          then.accept(TaskClock.timeIn(answer));
+        };
+    CallContent content =
+        new CallContent(Kind.READ, new Output().writeBoolean(wakeMs == TaskCall.AT_ONCE), null);
+    TaskCall asked = number(content, TaskCall.NO_LIMIT, (_, _) -> {}, listener, _ -> {});
+    asked.staysHome = true;
+    asked.wakeMs = wakeMs;
+    asked.leadsToWork = leadsToWork;
+    onCall.accept(asked);
   }
 
   /**
