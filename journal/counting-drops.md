@@ -56,7 +56,7 @@ A result that is no record bears no type, so a `long` that became a `double` was
 | **The caller says what it expects** | Chosen. A call or a watch bears the mark of its result's type: a byte for a number, and nothing for `void` or for a call that follows one of the same method in a run. A host whose build differs refuses it unrun. A task's log holds the mark too. |
 
 That does not cover an update's result that one build stored and another repeats, or a verdict of another build's sequencer. At first only a change to another number of the same width was refused, but a string of seven bytes is a `long` too.
-So the schema has the mark of each update's and task's result, and keeps that of a removed task. A build that changes one is refused (`StoredResults`), unless the old bytes are sure to be too few: `void` may become anything, and a primitive a wider one.
+So the schema has the mark of each update's and task's result, and keeps that of a removed task. A build that changes one is refused (`ResultMarks`), unless the old bytes are sure to be too few: `void` may become anything, and a primitive a wider one.
 A narrowing would fail to be read too, but two builds could then lead from `long` to `double`. `c06151e8` recorded no result, so the first build after it is not checked.
 
 `tern check` compares the methods of the running build, which each node shows in its status, with those of the new one (`ClientContract`). The schema lacks them,

@@ -45,7 +45,7 @@ public final class Schema {
       List<StoredMethod> updates,
       List<StoredMethod> tasks) {}
 
-  /** The mark is that of {@link ActorMethod#resultMark}, or {@link StoredResults#UNRECORDED}. */
+  /** The mark is that of {@link ActorMethod#resultMark}, or {@link ResultMarks#UNRECORDED}. */
   record StoredMethod(String name, List<ActorMethod.Parameter> parameters, int resultMark) {}
 
   /** {@code path} is {@code Type.method}, by stored names. */
@@ -235,7 +235,7 @@ public final class Schema {
     return new StoredMethod(
         in.readString(),
         shapes.readParameters(in),
-        (bytes[0] & HAS_RESULTS) != 0 ? in.readInt() : StoredResults.UNRECORDED);
+        (bytes[0] & HAS_RESULTS) != 0 ? in.readInt() : ResultMarks.UNRECORDED);
   }
 
   public static Schema read(Input in) {

@@ -168,7 +168,7 @@ final class SchemaComparison {
       Optional<StoredMethod> same = named(now.updates(), StoredMethod::name, update.name());
       if (same.isPresent()) {
         compareParameters(path, "an update", update.parameters(), same.get().parameters());
-        StoredResults.conflictOf(path, update.resultMark(), same.get().resultMark())
+        ResultMarks.conflictOf(path, update.resultMark(), same.get().resultMark())
             .ifPresent(conflicts::add);
       } else if (drops(now.state().dropped(), update.name() + "()")) {
         givenUp.add(
@@ -187,7 +187,7 @@ final class SchemaComparison {
       Optional<StoredMethod> same = named(now.tasks(), StoredMethod::name, task.name());
       if (same.isPresent()) {
         compareParameters(path, "a task", task.parameters(), same.get().parameters());
-        StoredResults.conflictOf(path, task.resultMark(), same.get().resultMark())
+        ResultMarks.conflictOf(path, task.resultMark(), same.get().resultMark())
             .ifPresent(conflicts::add);
       } else if (named(now.updates(), StoredMethod::name, task.name()).isPresent()) {
         conflicts.add(taskMadeUpdate(path));

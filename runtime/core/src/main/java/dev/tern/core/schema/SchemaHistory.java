@@ -393,7 +393,7 @@ public record SchemaHistory(
             .filter(it -> it.path().equals(task.path()))
             .flatMap(
                 it ->
-                    StoredResults.conflictOf(it.path(), task.resultMark(), it.resultMark())
+                    ResultMarks.conflictOf(it.path(), task.resultMark(), it.resultMark())
                         .stream()));
   }
 
@@ -488,7 +488,7 @@ public record SchemaHistory(
   private static KnownMethod readRemovedTask(int flags, Input in) {
     return new KnownMethod(
         in.readString(),
-        (flags & HAS_UNCOUNTED_DROPS) != 0 ? in.readInt() : StoredResults.UNRECORDED);
+        (flags & HAS_UNCOUNTED_DROPS) != 0 ? in.readInt() : ResultMarks.UNRECORDED);
   }
 
   private static AddedFields readAddedFields(int flags, Schema latest, Input in) {

@@ -9,11 +9,11 @@ import java.util.Optional;
  * The result of an update or a task is kept for repeats, and its bytes do not say what type it has.
  * So that type stays, but for changes after which the old bytes are too few to be read at all.
  */
-final class StoredResults {
+final class ResultMarks {
   /** In place of a mark, in the schema of a release that recorded none. */
   static final int UNRECORDED = -1;
 
-  private StoredResults() {}
+  private ResultMarks() {}
 
   /** A cluster may go back across a widening, since the wider type then stays the recorded one. */
   static Optional<Conflict> conflictOf(String path, int oldMark, int newMark) {
