@@ -12,6 +12,7 @@ import io.netty.channel.unix.FileDescriptor;
 import io.netty.channel.unix.UnixChannel;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -35,6 +36,8 @@ final class DozingPoller extends ForwardingPoller {
 
   private static final long ALERT_NANOS = 1_000_000_000;
 
+  final TurnMeter turns = new TurnMeter();
+
   private final Supplier<IoHandler> sets;
   private final Runnable dozeEnded;
   private final boolean epoll;
@@ -48,9 +51,9 @@ final class DozingPoller extends ForwardingPoller {
   /** How many were left when the closed ones were last forgotten. */
   private int openSockets;
 
+  private PlainSocket.@Nullable Passage passage;
   private long readBytes;
   private long alertUntilNanos = System.nanoTime();
-  private long dozedUntilNanos = alertUntilNanos;
   private boolean dozing;
   private long dozeUntilNanos;
   private boolean catchingUp;
@@ -68,14 +71,32 @@ final class DozingPoller extends ForwardingPoller {
 
   /** Has this channel read even during a doze. */
   void wakeFor(Channel channel) {
-    if (channel instanceof UnixChannel unix
-        && channel.isOpen()
-        && sockets.get(unix.fd().intValue()) instanceof KnownSocket socket) {
+    if (socketOf(channel) instanceof KnownSocket socket) {
       socket.urgent = true;
       socket.joinUrgentSet();
       // At once, for the number may soon be another socket's.
       channel.closeFuture().addListener(_ -> socket.leaveUrgentSet());
     }
+  }
+
+  /** See {@link ReadShortcut#reader}. */
+  void readFirst(Channel channel, BooleanSupplier reader) {
+    if (socketOf(channel) instanceof KnownSocket socket) {
+      socket.channel.reader = reader;
+    }
+  }
+
+  private @Nullable KnownSocket socketOf(Channel channel) {
+    return channel instanceof UnixChannel unix && channel.isOpen()
+        ? sockets.get(unix.fd().intValue())
+        : null;
+  }
+
+  PlainSocket.Passage passage() {
+    if (passage == null) {
+      passage = new PlainSocket.Passage();
+    }
+    return passage;
   }
 
   /** No doze is prolonged, so all sockets are read between any two. */
@@ -117,14 +138,12 @@ final class DozingPoller extends ForwardingPoller {
     return dozing ? dozeUntilNanos - atNanos : 0;
   }
 
-  long dozedUntilNanos() {
-    return dozedUntilNanos;
-  }
-
   void turnEnded() {
+    long nowNanos = System.nanoTime();
+    turns.turnEnded(nowNanos);
     if (catchingUp) {
       catchingUp = false;
-      catchUpNanos += Math.min(System.nanoTime() - wokeNanos, LONGEST_TURN_NANOS) / 8;
+      catchUpNanos += Math.min(nowNanos - wokeNanos, LONGEST_TURN_NANOS) / 8;
     }
   }
 
@@ -134,33 +153,39 @@ final class DozingPoller extends ForwardingPoller {
       return super.register(handle);
     }
     int fd = it.fd().intValue();
-    IoRegistration registration = super.register(handle);
+    ReadShortcut channel = new ReadShortcut(it);
+    IoRegistration registration = super.register(channel);
     if (sockets.size() > 2 * openSockets) {
       sockets.values().removeIf(known -> !known.inFullSet.isValid());
       openSockets = sockets.size();
     }
-    sockets.put(fd, new KnownSocket(it, registration));
+    sockets.put(fd, new KnownSocket(channel, registration));
     return registration;
   }
 
   @Override
   public int run(IoHandlerContext loop) {
+    int handled = poll(loop);
+    turns.pollEnded(System.nanoTime());
+    return handled;
+  }
+
+  private int poll(IoHandlerContext loop) {
     if (!dozing || !(urgentSet instanceof IoHandler set)) {
-      return super.run(loop);
+      return super.run(turns.around(loop));
     }
     int handled =
         dozeUntilNanos - System.nanoTime() > 0
-            ? set.run(new ShortWait(loop, true, dozeUntilNanos))
+            ? set.run(turns.around(new ShortWait(loop, true, dozeUntilNanos)))
             : 0;
     wokeNanos = System.nanoTime();
-    dozedUntilNanos = wokeNanos + Math.min(0, dozeUntilNanos - wokeNanos);
     if (dozeUntilNanos - wokeNanos > 0) {
       return handled;
     }
     dozing = false;
     catchingUp = true;
     dozeEnded.run();
-    return handled + super.run(new ShortWait(loop, false, wokeNanos));
+    return handled + super.run(turns.around(new ShortWait(loop, false, wokeNanos)));
   }
 
   /** Each set heeds this only while the loop sleeps on it. */
@@ -204,12 +229,12 @@ final class DozingPoller extends ForwardingPoller {
 
   /** A socket of the full set, as the urgent set sees it. */
   private final class KnownSocket implements EpollIoHandle {
-    private final EpollIoHandle channel;
+    private final ReadShortcut channel;
     private final IoRegistration inFullSet;
     private @Nullable IoRegistration inUrgentSet;
     boolean urgent;
 
-    KnownSocket(EpollIoHandle channel, IoRegistration inFullSet) {
+    KnownSocket(ReadShortcut channel, IoRegistration inFullSet) {
       this.channel = channel;
       this.inFullSet = inFullSet;
     }

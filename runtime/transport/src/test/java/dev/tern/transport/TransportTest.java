@@ -121,6 +121,43 @@ class TransportTest {
   }
 
   @Test
+  void aPatientMessageLeavesWithTheNextOrElseByItself() throws Exception {
+    Party server = server(EAST);
+    Party client = client(EAST);
+    client.reach(server.endpoint.address());
+    Peer peer = client.endpoint.peer(server.endpoint.address());
+    long before = writes(client, "east");
+
+    client.endpoint.execute(
+        () -> {
+          peer.send(new PatientNote("first"));
+          client.endpoint.schedule(1_000_000, () -> peer.send(new Note("second")));
+        });
+
+    assertThat(List.of(server.next(), server.next())).containsExactly("first", "second");
+    assertThat(writes(client, "east")).isEqualTo(before + 1);
+    client.endpoint.execute(() -> peer.send(new PatientNote("alone")));
+    assertThat(server.next()).isEqualTo("alone");
+  }
+
+  private record PatientNote(String text) implements Message {
+    @Override
+    public Protocol protocol() {
+      return Protocol.CALL;
+    }
+
+    @Override
+    public void write(Output out) {
+      out.writeString(text);
+    }
+
+    @Override
+    public boolean patient() {
+      return true;
+    }
+  }
+
+  @Test
   void aLingeringEndpointJoinsSeveralTurnsInOneWrite() throws Exception {
     Party server = server(EAST);
     transports.add(Transport.client(EAST));
@@ -185,6 +222,30 @@ class TransportTest {
       assertThat(server.next()).hasSize(100_000);
     }
     assertThat(client.disconnects).isEmpty();
+  }
+
+  /** A connection that has been read from goes past Netty, until its socket is full. */
+  @Test
+  void writesThatTheSocketTakesOnlyInPartStayWholeAndInOrder() throws Exception {
+    Party server = server(EAST);
+    Party client = client(EAST);
+    client.send(server.endpoint.address(), "ping");
+    assertThat(client.next()).isEqualTo("pong");
+    CompletableFuture<Void> sent = new CompletableFuture<>();
+    server.endpoint.execute(sent::join);
+    List<String> texts = IntStream.range(0, 100).mapToObj(it -> it + "x".repeat(100_001)).toList();
+
+    for (String text : texts) {
+      client.send(server.endpoint.address(), text);
+      CompletableFuture<Void> flushed = new CompletableFuture<>();
+      client.endpoint.scheduleMs(1, () -> flushed.complete(null));
+      flushed.join();
+    }
+    sent.complete(null);
+
+    for (String text : texts) {
+      assertThat(server.next()).isEqualTo(text);
+    }
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.tern.core.caller;
 
+import it.unimi.dsi.fastutil.longs.LongSortedSets;
 import dev.tern.api.Instances;
 import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.Answer;
@@ -234,7 +235,7 @@ final class NumberedUpdates {
     final TreeSet<Long> tasks = new TreeSet<>();
 
     /** Numbers in the window that were refused or left in doubt. A copy would call them lost. */
-    final LongSortedSet givenUp = new LongAVLTreeSet();
+    LongSortedSet givenUp = LongSortedSets.EMPTY_SET;
 
     int tentative;
     long highestTentative;
@@ -326,6 +327,11 @@ final class NumberedUpdates {
       }
     }
 
+    void giveUp(long number) {
+      givenUp = givenUp.isEmpty() ? new LongAVLTreeSet() : givenUp;
+      givenUp.add(number);
+    }
+
     void close(long number) {
       window.remove(number);
       tasks.remove(number);
@@ -410,12 +416,18 @@ final class NumberedUpdates {
         pipeline.await(this, receipt);
         accept(it.withReceipt(receipt));
       } else {
-        if (!(answer instanceof Answer.Confirmed) && id.sequence() > pipeline.window.first()) {
-          pipeline.givenUp.add(id.sequence());
+        Answer told = answer instanceof Answer.InDoubt it && isTask() ? withKey(it) : answer;
+        if (!(answer instanceof Answer.Confirmed) && Caller.mayBeTentative(Objects.requireNonNull(request))) {
+          pipeline.giveUp(id.sequence());
         }
         pipeline.close(id.sequence());
-        accept(answer);
+        accept(told);
       }
+    }
+
+    private Answer withKey(Answer.InDoubt doubt) {
+      TaskKey key = new TaskKey(region, id.client(), id.sequence(), floor(), bornMs);
+      return new Answer.InDoubt(doubt.reason(), key.textFor(Objects.requireNonNull(request)));
     }
 
     @Override

@@ -273,7 +273,8 @@ record RepeatCheck(
     } else if (attempt.call().pooledKey() != null && shard.sealed()) {
       // Its heir may have been given the pages. The gateway pools no more once it has heard.
       attempt.answer(Receipts.LEAVING);
-    } else if (attempt.call().pooledKey() instanceof Pooling.Key key && numbered.mayHave(key.id())) {
+    } else if (attempt.call().pooledKey() instanceof Pooling.Key key
+        && numbered.mayHave(key.id())) {
       shard.host().stats().add(HostStats.Event.UPDATE_NOT_POOLED);
       attempt.answer(NOT_POOLED);
     } else {

@@ -102,6 +102,10 @@ record TaskStep(
     return !isAmendment() && !onlyOutcomes;
   }
 
+  boolean predatesDigests() {
+    return fixesCalls() && digest == null;
+  }
+
   boolean isAmendment() {
     return !amended.isEmpty();
   }
