@@ -1,6 +1,5 @@
 package dev.tern.core.caller;
 
-import it.unimi.dsi.fastutil.longs.LongSortedSets;
 import dev.tern.api.Instances;
 import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.Answer;
@@ -14,6 +13,7 @@ import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
 import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
+import it.unimi.dsi.fastutil.longs.LongSortedSets;
 import it.unimi.dsi.fastutil.objects.Object2LongLinkedOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -417,7 +417,8 @@ final class NumberedUpdates {
         accept(it.withReceipt(receipt));
       } else {
         Answer told = answer instanceof Answer.InDoubt it && isTask() ? withKey(it) : answer;
-        if (!(answer instanceof Answer.Confirmed) && Caller.mayBeTentative(Objects.requireNonNull(request))) {
+        if (!(answer instanceof Answer.Confirmed)
+            && Caller.mayBeTentative(Objects.requireNonNull(request))) {
           pipeline.giveUp(id.sequence());
         }
         pipeline.close(id.sequence());

@@ -3,9 +3,9 @@ package dev.tern.server.http;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tern.core.call.UpdateReceipt;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.tern.core.call.UpdateReceipt;
 import dev.tern.server.Loopback;
 import dev.tern.server.TernNode;
 import dev.tern.server.config.NodeConfig;
