@@ -70,9 +70,31 @@ The lags did not answer to the moves, and no call was made. Each figure is the m
 So **the sound nodes need room.** With three or four of nine shunned, the rest are 52 to 63% busy, and a shard goes cold about every two minutes. We kept the smaller margin, since a loop at 60% is late with a few calls in a hundred, and such a machine with most.
 The doubling gains nothing here. It is for a machine that is slow only under load.
 
+## Moving less
+
+The second run at full size moved 35 shards a second, and a later run of one region 10 to 15 with no fault. The bench blamed nearly half of its late calls on the moves and on the cold reads after them.
+The recorded lags show why: most spells are of about 1 ms, and over in 10 to 30 s. A player calls once in 35 s, so the shards were still cold when their machine was well again.
+
+A node's quiet shards now leave only once its lag beyond the median, summed over about a minute, reaches a limit. Leadership and busy shards, which move cheaply, go as before.
+We replayed 37 minutes of seven regions' lags, sampled each 10 s, as above, with a group for each node.
+
+| limit, in ms of lag times seconds | shards moved a second | % of the time on a lag of 0.3 ms | of 1 ms | on a loop over 60% busy |
+| --- | --- | --- | --- | --- |
+| none, as it was | 6.2 | 2.2 | 0.5 | 1.6 |
+| 10 | 3.6 | 3.8 | 0.8 | 0.5 |
+| 20 | 1.7 | 5.1 | 1.2 | 0.1 |
+| **30** | 0.9 | 5.7 | 1.4 | 0 |
+| 45 | 0.8 | 6.3 | 1.8 | 0 |
+| never moving | 0 | 7.5 | 2.4 | 0 |
+
+If a move makes 7 s of a shard's calls late, and a lag of 0.3 ms half of them, the first row loses 5.3% of calls, the limit of 30 loses 3.5%, and never moving 3.8%. Those two prices are guesses.
+So on such machines moving hardly pays at all, and what is left is for a machine that is really in trouble. The traces were recorded while work was being moved, which flatters never moving.
+
+To carry a shard's resting actors along was not built. It is about 8 MB at full size, of which a spell's calls touch a part.
+
 ## Still missed
 
-- The limits were chosen from the full-size run's record, but no run at that size has had them.
+- The limits were chosen from full-size runs' records. The lag counts only stalls of 5 ms, and some machines that lost a core or two showed none.
 - Replicas stay. Two slow members still slow their group, though they now have less else to do. A copy of a replica takes longer than most spells.
 - The coordinator stays on a slow node, and so do a slow node's duties as a witness and its HTTP connections.
 - A new coordinator or planner forgets which nodes were recovering.

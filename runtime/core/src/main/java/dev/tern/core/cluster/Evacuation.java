@@ -10,9 +10,9 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
- * Takes shards off {@linkplain SlowNodes slow nodes}: the busy ones first, and the rest as far as
- * sound hosts have room. They are only lent, so the {@link Balancer} sends them home again at its
- * own pace. See journal/slow-machines.md.
+ * Takes shards off {@linkplain SlowNodes slow nodes}: the busy ones at once, and the rest if it
+ * lasts, as far as sound hosts have room. They are only lent, so the {@link Balancer} sends them
+ * home again at its own pace. See journal/slow-machines.md.
  */
 final class Evacuation {
   /** A loop this busy makes some calls late, but far fewer than a slow machine does. */
@@ -57,7 +57,9 @@ final class Evacuation {
     }
     Round round = new Round(scales);
     stranded.stream().filter(scales::busy).forEach(shard -> moveBusy(round, shard, nowMs));
-    stranded.stream().filter(it -> !scales.busy(it)).forEach(round::moveQuiet);
+    stranded.stream()
+        .filter(it -> !scales.busy(it) && scales.condition(scales.owner(it)).worthLeaving())
+        .forEach(round::moveQuiet);
     return round.moved;
   }
 

@@ -366,6 +366,7 @@ final class FailureDetector {
         entry.pressed,
         entry.busyPercent,
         speeds.state(host),
+        speeds.worthLeaving(host),
         speeds.usualLagMicros(host));
   }
 

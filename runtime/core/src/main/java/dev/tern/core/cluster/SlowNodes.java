@@ -36,6 +36,14 @@ public final class SlowNodes {
   private static final long RECOVERY_MS = 20_000;
 
   private static final int MOST_DOUBLINGS = 3;
+
+  /**
+   * A move leaves a shard's actors cold for half a minute, and most spells of slowness are shorter.
+   * So shards leave only once a node's excess lag adds up to this: after 2 s of 15 ms, or 40 s of 1
+   * ms.
+   */
+  private static final double WORTH_LEAVING = 30e6;
+
   private static final long FRESH_MS = 3000;
   private static final long REMEMBERED_MS = 600_000;
   private static final double USUAL_OVER_MS = 60_000;
@@ -44,6 +52,13 @@ public final class SlowNodes {
     State state = State.SOUND;
     int lagMicros;
     double usualLagMicros;
+
+    /**
+     * Its lag beyond the median, summed over about the last minute, in microseconds times
+     * milliseconds.
+     */
+    double excess;
+
     long heardAtMs;
     long wellAtMs;
     long slowAtMs;
@@ -55,6 +70,7 @@ public final class SlowNodes {
   }
 
   private final Map<Address, Node> nodes = new TreeMap<>(Member.ADDRESS_ORDER);
+  private long judgedAtMs = MembershipTimeouts.NEVER;
 
   /** Takes a node's lag, from any of its loops. */
   public void heard(Address loop, int lagMicros, long nowMs) {
@@ -84,7 +100,13 @@ public final class SlowNodes {
       return;
     }
     long medianMicros = heard.get((heard.size() - 1) / 2).lagMicros;
-    heard.forEach(it -> judge(it, medianMicros, nowMs));
+    long sinceMs = Math.min(nowMs - judgedAtMs, FRESH_MS);
+    judgedAtMs = nowMs;
+    for (Node node : heard) {
+      node.excess +=
+          (Math.max(0, node.lagMicros - medianMicros) - node.excess / USUAL_OVER_MS) * sinceMs;
+      judge(node, medianMicros, nowMs);
+    }
     heard.stream()
         .filter(it -> it.state == State.RECOVERING)
         .sorted(Comparator.comparingLong(Node::recoversAtMs))
@@ -115,6 +137,13 @@ public final class SlowNodes {
 
   public State state(Address loop) {
     return nodes.get(Member.processOf(loop)) instanceof Node node ? node.state : State.SOUND;
+  }
+
+  /** Whether it is slow, and has cost its calls more than moving their shards would. */
+  boolean worthLeaving(Address loop) {
+    return nodes.get(Member.processOf(loop)) instanceof Node node
+        && node.state == State.SLOW
+        && node.excess >= WORTH_LEAVING;
   }
 
   /** Its lag over the last minute or so, which says best whether it will stay sound. */

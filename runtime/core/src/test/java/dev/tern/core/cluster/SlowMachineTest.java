@@ -110,10 +110,23 @@ final class SlowMachineTest {
     Node slow = serve(3, 1, _ -> 10).get(1);
     int had = slow.shards().size();
     for (int i = 0; i < 40; i++) {
-      slow.lag(i % 2 == 0 ? 400 : 50);
+      slow.lag(i % 2 == 0 ? 2000 : 50);
       world.run(3000);
     }
     assertThat(store.fences()).isEqualTo(Limits.SHARDS + had);
+  }
+
+  @Test
+  void aMildSpellMovesOnlyTheHotShardUnlessItLasts() {
+    Node slow = serve(3, 2, shard -> shard == HOT ? 9000 : 10).get(1);
+    long fences = store.fences();
+
+    slow.lag(1000);
+    world.run(30_000);
+    assertThat(slow.shards()).doesNotContain(HOT);
+    assertThat(store.fences()).isEqualTo(fences + 1);
+
+    world.within(20_000, () -> slow.shards().isEmpty());
   }
 
   @Test

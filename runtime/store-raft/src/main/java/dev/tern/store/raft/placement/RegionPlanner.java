@@ -172,8 +172,11 @@ public final class RegionPlanner {
     }
   }
 
+  /** While it hosts the shards too, another leader would only add a round trip to their calls. */
   private void relieveSlowLeader(PlacementPlan plan) {
-    if (plan.view().leader() instanceof Address leader && roster.slow(leader)) {
+    if (plan.view().leader() instanceof Address leader
+        && roster.slow(leader)
+        && !roster.hostsMostOf(leader, plan.group())) {
       plan.view().members().stream()
           .filter(node -> roster.usable(node) && !roster.slow(node))
           .min(roster.soundestFirst())
@@ -185,7 +188,8 @@ public final class RegionPlanner {
 
   private void followHosts(PlacementPlan plan) {
     hostOf(plan)
-        .filter(node -> !node.equals(plan.view().leader()) && !roster.cold(node))
+        .filter(
+            node -> !node.equals(plan.view().leader()) && !roster.cold(node) && !roster.slow(node))
         .ifPresent(
             node ->
                 plans[plan.group()] = new PlacementPlan(plan.view(), true, plan.wanted(), node));
@@ -193,7 +197,7 @@ public final class RegionPlanner {
 
   private Optional<Address> hostOf(PlacementPlan plan) {
     return plan.view().members().stream()
-        .filter(it -> roster.shouldLead(it, plan.group()))
+        .filter(it -> roster.hostsMostOf(it, plan.group()))
         .findFirst();
   }
 

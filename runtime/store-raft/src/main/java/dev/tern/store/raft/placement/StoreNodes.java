@@ -68,12 +68,11 @@ final class StoreNodes {
     return nodes.get(node) instanceof Heard heard && nowMs < heard.coldUntilMs();
   }
 
-  /** Whether it hosts most of a group's shards, and is fit to lead them. */
-  boolean shouldLead(Address node, int group) {
+  /** Whether it hosts most of a group's shards, and could lead them. */
+  boolean hostsMostOf(Address node, int group) {
     return nodes.get(node) instanceof Heard heard
         && heard.report().hosted().contains(group)
-        && usable(node)
-        && sound(node);
+        && usable(node);
   }
 
   boolean slow(Address node) {

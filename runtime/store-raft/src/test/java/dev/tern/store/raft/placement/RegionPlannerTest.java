@@ -240,7 +240,7 @@ class RegionPlannerTest {
   }
 
   @Test
-  void butNotWhileThatNodeIsSlow() {
+  void aSlowLeaderGoesWhenItsShardsDoAndIsNotGivenTheGroupBack() {
     found(3, 1);
     Node host = live.getLast();
     hosted.put(host, List.of(0));
@@ -248,9 +248,14 @@ class RegionPlannerTest {
 
     slow.add(host.address());
     runSeconds(5);
+    assertThat(groups.getFirst().leader()).isEqualTo(host.address());
+
+    hosted.clear();
+    runSeconds(2);
+    hosted.put(host, List.of(0));
+    runSeconds(5);
 
     assertThat(groups.getFirst().leader()).isNotEqualTo(host.address());
-    assertThat(lastPlans).allMatch(it -> it.successor() == null);
   }
 
   private void found(int nodes, int count) {
