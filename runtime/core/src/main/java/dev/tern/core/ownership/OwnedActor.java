@@ -458,6 +458,15 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
     clientTable.addNamed(memory.bornMs());
   }
 
+  @Override
+  public void keepForTask(CallId call, StoredOutcome record) {
+    if (sequencer == null) {
+      remember(call, record);
+    } else {
+      shard.outcomes().keep(outcomeKey(call), record);
+    }
+  }
+
   /** Starts the usual term of what was kept for a task, which will not ask for it again. */
   void release(CallId call) {
     if (sequencer == null && !shard.batchFull() && clientTable.ofTasks().release(call)) {

@@ -17,6 +17,8 @@ import dev.tern.core.shard.CallAttempt;
 import dev.tern.core.shard.HostStats;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.SlowCalls;
+import dev.tern.core.shard.TaskStorage;
+import dev.tern.core.state.Effect.Send;
 import dev.tern.core.state.LiveState;
 import dev.tern.core.task.RunEnding.Cause;
 import dev.tern.core.task.RunPhase.Halted;
@@ -46,6 +48,9 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run, TimeLimits.Run {
   /** Any later, an update that another run of the task made may have been forgotten. */
   private static final long LONGEST_RUN_MS = 3 * 60_000;
 
+  /** A task that has nothing to do for so long leaves memory. */
+  private static final long SHORTEST_ABSENCE_MS = 10_000;
+
   private final Shard shard;
   private final CallAttempt first;
   private final ActorType<?> type;
@@ -66,6 +71,11 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run, TimeLimits.Run {
   private RunPhase phase = new Replaying();
   private boolean hasReadLog;
   private boolean advancing;
+  private boolean awaitsHeader;
+
+  /** Null except within a turn of the actor. */
+  private TaskStorage.@Nullable Header header;
+
   private @Nullable CompletableFuture<byte[]> running;
 
   TaskRun(
@@ -183,8 +193,7 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run, TimeLimits.Run {
       if (LiveState.awaitsBuild(e, type, shard.host().deployed())) {
         closer.refuse(LiveState.NEWER_ARGUMENT);
       } else {
-        Answer invalid = failures.malformed(e);
-        closer.answer(log.earlier().isEmpty() ? invalid : DIVERGED);
+        unfit(failures.malformed(e));
       }
       return;
     } catch (RunStopped e) {
@@ -194,6 +203,15 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run, TimeLimits.Run {
       running = CompletableFuture.failedFuture(e);
     }
     replay.start();
+  }
+
+  private void unfit(Answer invalid) {
+    if (log.letter() != null && log.earlier().size() == 1) {
+      phase = new Halted(DIVERGED, "", invalid);
+      advanceSoon();
+    } else {
+      closer.answer(log.earlier().isEmpty() ? invalid : DIVERGED);
+    }
   }
 
   @Override
@@ -218,6 +236,7 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run, TimeLimits.Run {
       nextStep.retract(leftOut);
     }
     open.all().stream().filter(TaskCall::isTimed).forEach(limits::resume);
+    open.all().stream().filter(TaskCall::isSleep).forEach(limits::wake);
     List<TaskCall> unsent =
         open.all().stream()
             .filter(it -> it.underWay() && (it.logged || it.kind == Kind.READ))
@@ -266,6 +285,9 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run, TimeLimits.Run {
       log.delayMove();
     }
     if (call.kind != Kind.READ) {
+      advanceSoon();
+    } else if (!replaying && call.isSleep()) {
+      limits.wake(call);
       advanceSoon();
     } else if (!replaying) {
       sender.send(call);
@@ -430,7 +452,45 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run, TimeLimits.Run {
       logStep();
     } else if (open.areAllHeldUp()) {
       heldUp();
+    } else if (sleepMs() >= SHORTEST_ABSENCE_MS && !open.hasUnloggedResult()) {
+      sleep();
     }
+  }
+
+  private long sleepMs() {
+    long untilMs = open.idleUntilMs();
+    return untilMs == TaskCall.AT_ONCE ? 0 : untilMs - shard.host().regionClock().nowMs();
+  }
+
+  /** Leaves the task in its actor's header if that can be, and otherwise with its mark. */
+  private void sleep() {
+    nextStep.keepAnswers();
+    if (nextStep.isDue()) {
+      advanceSoon();
+    } else if (!log.isCurrent()) {
+      abandon();
+    } else if (header != null || !awaitHeader()) {
+      if (header != null && log.putAway(header, open.idleUntilMs())) {
+        count(HostStats.Event.TASK_PUT_AWAY);
+      } else {
+        log.renew();
+      }
+      closer.sleep(Math.max(1, sleepMs()));
+    }
+  }
+
+  /** Has the run advance within a turn of its actor, or returns false if that has no header. */
+  private boolean awaitHeader() {
+    awaitsHeader = awaitsHeader || log.awaitHeader(this::advanceWith);
+    return awaitsHeader;
+  }
+
+  private void advanceWith(TaskStorage.Header ofActor) {
+    awaitsHeader = false;
+
+    header = ofActor;
+    advance();
+    header = null;
   }
 
   /** Work that the code did not await holds up the task's end, and not its callers. */
@@ -467,7 +527,8 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run, TimeLimits.Run {
     if (sender.awaitsDirectory(nextStep.calls())) {
       return;
     }
-    if (shard.batchFull()) {
+    // A step may run an update of the actor, which must not come in the midst of its turn.
+    if (shard.batchFull() || header != null) {
       shard.afterCommit(this::advanceSoon);
     } else if (nextStep.write() instanceof List<TaskCall> logged) {
       noteWork();
@@ -480,7 +541,10 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run, TimeLimits.Run {
 
   /** A task that gave this one a key could not submit it anew, for that key would stay lost. */
   private void heldUp() {
-    if (phase instanceof Running && open.areWhollyLost() && !log.hasKeyFromTask()) {
+    if (phase instanceof Running
+        && open.areWhollyLost()
+        && !log.hasKeyFromTask()
+        && log.letter() == null) {
       open.all().forEach(it -> releases.heard(it, Objects.requireNonNull(it.failure)));
       finish(Objects.requireNonNull(open.all().iterator().next().failure));
     } else if (open.hasUnloggedResult() && open.worstFailure() != null) {
@@ -505,12 +569,22 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run, TimeLimits.Run {
 
   private void finish(Answer outcome) {
     Check.that(nextStep.calls().isEmpty(), "a task ends with calls that are not in its log");
-    if (log.finish(outcome)) {
+    Send returned = isFailure(outcome) ? log.letter() : null;
+    if (returned != null && header == null && log.isCurrent()) {
+      awaitHeader();
+    } else if (log.finish(outcome, closer.isHeard())) {
+      if (returned != null) {
+        Objects.requireNonNull(header).rejected(returned, phase instanceof Halted);
+      }
       releases.finished();
       closer.answerAfterCommit(log.unlessOutdated(outcome));
     } else {
       abandon();
     }
+  }
+
+  private static boolean isFailure(Answer outcome) {
+    return !(outcome instanceof Answer.Confirmed) && !TaskFailures.isOnlyTooLarge(outcome);
   }
 
   /** Leaves in the log what the next run will need. */
