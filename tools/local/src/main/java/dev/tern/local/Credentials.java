@@ -18,9 +18,7 @@ import java.util.Map;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 
-/**
- * The certificates and the token key of a secured local cluster, as {@code tern certs} makes them.
- */
+/** The certificates and the token key of a secured cluster, as {@code tern certs} makes them. */
 public record Credentials(Path folder, String cluster) {
   private static final Duration CERTIFICATE_LIFE = Duration.ofDays(365);
 
@@ -75,18 +73,21 @@ public record Credentials(Path folder, String cluster) {
     return trusted;
   }
 
-  /** Gives a node that is about to start a fresh certificate, and returns its settings. */
-  Map<String, Object> issue(String node) {
+  /**
+   * Gives a node that is about to start a fresh certificate, and returns the files for its
+   * settings.
+   */
+  public Map<String, Path> issue(String node, List<String> hosts) {
     CertificateAuthority authority = new CertificateAuthority(folder, cluster);
-    authority.issue(node, List.of(Ports.HOST, "localhost"), CERTIFICATE_LIFE);
+    authority.issue(node, hosts, CERTIFICATE_LIFE);
     TokenIssuer mint = new TokenIssuer(folder);
     if (!mint.hasKey()) {
       mint.rotate();
     }
     return Map.of(
-        "security.authority", authority.certificate().toString(),
-        "security.certificate", authority.certificateOf(node).toString(),
-        "security.key", authority.keyOf(node).toString(),
-        "security.token_keys", mint.publicKeys().toString());
+        "security.authority", authority.certificate(),
+        "security.certificate", authority.certificateOf(node),
+        "security.key", authority.keyOf(node),
+        "security.token_keys", mint.publicKeys());
   }
 }

@@ -78,7 +78,9 @@ final class NodeConfigFile {
       settings.put("standby.http_ports", guestPorts);
     }
     if (folder.credentials(ledger) instanceof Credentials credentials) {
-      settings.putAll(credentials.issue(seat.name));
+      credentials
+          .issue(seat.name, List.of(Ports.HOST, "localhost"))
+          .forEach((key, file) -> settings.put(key, file.toString()));
     }
     if (ledger.spec.settings().containsKey("store.postgres_url")) {
       // All else of a local cluster is on one disk too.

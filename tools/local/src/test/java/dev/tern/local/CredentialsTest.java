@@ -15,7 +15,7 @@ class CredentialsTest {
     StringBuilder both = new StringBuilder();
     for (String name : List.of("old", "next")) {
       Credentials credentials = new Credentials(folder.resolve(name), "game");
-      var _ = credentials.issue("a");
+      var _ = credentials.issue("a", List.of("localhost"));
       both.append(Files.readString(credentials.authority()));
     }
     Path file = Files.writeString(folder.resolve("both.pem"), both);

@@ -5,7 +5,6 @@ import dev.tern.bench.check.HighestSeenVersions;
 import dev.tern.bench.score.RuleSchedule;
 import dev.tern.bench.score.Tally;
 import dev.tern.bench.score.TallyKind;
-import dev.tern.bench.workload.Fault;
 import dev.tern.bench.world.WorkloadModel;
 import dev.tern.client.TernClient;
 import dev.tern.core.caller.CallerSettings;
@@ -13,7 +12,6 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
@@ -30,10 +28,8 @@ public final class Generator implements AutoCloseable {
   private static final int REDIAL_MS = 500;
   private static final int LAST_PUSH_MS = 1000;
 
-  /** Calls to a failed node's actors are late at first, whoever makes them. */
-  private static final int FAILOVER_S = 2;
-
-  private static final int STORM_S = 10;
+  /** How fast a generator's first sessions connect. */
+  private static final int JOINING_A_SECOND = 250;
 
   private final GeneratorContext stage;
   private final ClusterEntry site;
@@ -100,33 +96,22 @@ public final class Generator implements AutoCloseable {
   }
 
   /** How long before the clock reaches 0 the generator needs for its players to connect. */
-  public static Duration timeForPlayers(WorkloadModel world) {
-    long players = world.scale().count(world.workload().sessions().onlineAtStart());
+  public static Duration timeForPlayers(WorkloadModel world, GeneratorShare part) {
     return world.workload().sockets() == null
         ? Duration.ZERO
-        : Duration.ofSeconds(players / SessionSockets.JOINING_A_SECOND + 2);
+        : Duration.ofMillis(joiningMs(world, part)).plusSeconds(2);
   }
 
-  /** For each fault of nodes, how the real players fared who kept their sockets. */
-  public List<String> notesOnStayers() {
-    List<StayedCalls> all = lanes.stream().flatMap(LoadClient::stayers).toList();
-    List<String> notes = new ArrayList<>();
-    for (Fault fault : stage.world().workload().faults()) {
-      int fromS = fault.startMs() / 1000 + FAILOVER_S;
-      long made = all.stream().mapToLong(it -> it.made(fromS, STORM_S)).sum();
-      long onTime = all.stream().mapToLong(it -> it.onTime(fromS, STORM_S)).sum();
-      if (made > 0 && fault instanceof Fault.OnNodes) {
-        notes.add(
-            String.format(
-                Locale.ROOT,
-                "from %d to %d s, players who kept their sockets were %.2f%% on time, in %,d calls",
-                fromS,
-                fromS + STORM_S,
-                100.0 * onTime / made,
-                made));
-      }
-    }
-    return notes;
+  static long joiningMs(WorkloadModel world, GeneratorShare part) {
+    long players = part.regions().stream().mapToLong(it -> world.sessions().count(it, 0)).sum();
+    return 1000 * players / part.of() / JOINING_A_SECOND;
+  }
+
+  /** Call this once it has finished. */
+  public PlayerCounts playerCounts() {
+    return lanes.stream()
+        .flatMap(LoadClient::playerCounts)
+        .reduce(PlayerCounts.none(stage.world().workload()), PlayerCounts::plus);
   }
 
   /** How many real players are connected and watching. */

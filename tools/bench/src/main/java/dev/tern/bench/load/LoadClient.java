@@ -124,8 +124,13 @@ final class LoadClient {
     return ownSessions.test(session);
   }
 
-  Stream<StayedCalls> stayers() {
-    return Stream.ofNullable(sockets).map(SessionSockets::stayers);
+  Stream<PlayerCounts> playerCounts() {
+    return Stream.ofNullable(sockets).map(SessionSockets::counts);
+  }
+
+  /** Makes a call that is not scored, through the lane's own client. */
+  void ask(Request request, Consumer<Answer> listener) {
+    Objects.requireNonNull(client).caller().call(request, listener);
   }
 
   int playersWatching() {

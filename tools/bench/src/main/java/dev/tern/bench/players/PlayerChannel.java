@@ -17,6 +17,8 @@ import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpClientCodec;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketClientHandshaker;
 import io.netty.handler.codec.http.websocketx.WebSocketClientHandshakerFactory;
@@ -108,6 +110,9 @@ final class PlayerChannel extends SimpleChannelInboundHandler<Object> {
       }
       case TextWebSocketFrame text ->
           received.accept(JSON.readTree(ByteBufUtil.getBytes(text.content())));
+      case PingWebSocketFrame ping ->
+          channel.writeAndFlush(
+              new PongWebSocketFrame(ping.content().retain()), channel.voidPromise());
       case CloseWebSocketFrame _ -> close();
       default -> {}
     }

@@ -11,14 +11,15 @@ import dev.tern.core.port.Address;
 import dev.tern.transport.Endpoint;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One player's calls and its watch, which it carries from one socket to the next as the TypeScript
- * client does. Use it only on its loop.
+ * One player's calls and its watches, which it carries from one socket to the next as the
+ * TypeScript client does. Use it only on its loop.
  */
 public final class PlayerClient {
   /** For a call's first answer, across all its attempts. */
@@ -46,27 +47,28 @@ public final class PlayerClient {
   /** By key, the highest that each multi-instance actor has told. */
   private final Object2LongOpenHashMap<String> versions = new Object2LongOpenHashMap<>(2);
 
-  private final OpenWatch watch;
+  private final List<OpenWatch> watches = new ArrayList<>(2);
   private long lastId;
   private long connectedAtMs;
 
-  /** Starts to connect. The watcher gets each value, and last of all any other answer. */
-  public PlayerClient(
-      Surroundings around, String subject, Request watched, Consumer<Answer> watcher) {
+  /** Starts to connect. */
+  public PlayerClient(Surroundings around, String subject) {
     this.around = around;
     this.loop = around.loop();
     this.numbers = new UpdateNumbers(loop.random());
-    this.watch = new OpenWatch(watched, watcher);
     this.connection =
         new PlayerConnection(loop, around.entry(), around.region(), subject, new Carrier());
     connection.dial();
   }
 
+  /** The watcher gets each value, and last of all any other answer. */
+  public void watch(Request query, Consumer<Answer> watcher) {
+    watches.add(new OpenWatch(query, watcher));
+    watches.getLast().attempt();
+  }
+
   /** The listener gets the first answer, and after a tentative update's, its verdict. */
   public void call(Request request, Consumer<Answer> listener) {
-    if (!busy()) {
-      connection.endIdleness();
-    }
     OpenCall call = new OpenCall(request, listener);
     calls.put(call.id, call);
     call.attempt();
@@ -101,25 +103,21 @@ public final class PlayerClient {
     List.copyOf(calls.values()).forEach(OpenCall::giveUp);
   }
 
-  private boolean busy() {
-    return calling() || watch.mark == null;
-  }
-
   private final class Carrier implements PlayerConnection.Listener {
     @Override
     public void opened() {
       connectedAtMs = loop.millis();
-      watch.attempt();
+      watches.forEach(OpenWatch::attempt);
       calls.values().forEach(OpenCall::attempt);
     }
 
     @Override
     public void received(long id, JsonNode reply) {
       try {
-        if (id == watch.id) {
-          watch.receive(reply);
-        } else if (calls.get(id) instanceof OpenCall call) {
+        if (calls.get(id) instanceof OpenCall call) {
           call.receive(reply);
+        } else {
+          watches.stream().filter(it -> it.id == id).forEach(it -> it.receive(reply));
         }
       } catch (RuntimeException e) {
         around.failures().accept(e);
@@ -129,11 +127,6 @@ public final class PlayerClient {
     @Override
     public void dropped() {
       calls.values().forEach(it -> it.land(null));
-    }
-
-    @Override
-    public boolean busy() {
-      return PlayerClient.this.busy();
     }
   }
 

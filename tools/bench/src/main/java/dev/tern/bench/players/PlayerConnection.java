@@ -15,8 +15,11 @@ import org.jspecify.annotations.Nullable;
  * it: greeted, pinged, its token renewed, and replaced when it fails. Use it only on its loop.
  */
 final class PlayerConnection {
-  private static final long SILENCE_MS = 2500;
-  private static final long IDLE_MS = 45_000;
+  /** A player always watches, so the node always owes him its heartbeats. */
+  private static final String HELLO = "\"hello\",\"heartbeat\":0,\"heartbeatMs\":3500";
+
+  private static final long PING_AFTER_MS = 4000;
+  private static final long GIVE_UP_AFTER_MS = 5000;
   private static final long LONGEST_PAUSE_MS = 5000;
 
   /** Signing would hold up the calls of all the loop's other players. */
@@ -30,9 +33,6 @@ final class PlayerConnection {
     void received(long id, JsonNode reply);
 
     void dropped();
-
-    /** Whether the node owes an answer. */
-    boolean busy();
   }
 
   private final Endpoint loop;
@@ -47,10 +47,8 @@ final class PlayerConnection {
   private int regionId;
   private int turn;
   private int failures;
-  private long lookAtMs;
   private long quietSinceMs;
   private long regionAheadMs;
-  private boolean pinged;
   private boolean closed;
 
   PlayerConnection(
@@ -93,24 +91,10 @@ final class PlayerConnection {
       fetchToken(this::dial);
     } else {
       channel =
-          new PlayerChannel(
-              nodes.get(turn++ % nodes.size()),
-              () -> present("\"hello\",\"heartbeat\":0"),
-              this::receive);
+          new PlayerChannel(nodes.get(turn++ % nodes.size()), () -> present(HELLO), this::receive);
       channel.dial(loop, entry.tls(), this::ended);
       quietSinceMs = loop.millis();
-      pinged = false;
-      lookIn(SILENCE_MS);
-    }
-  }
-
-  /** Says that the node is about to owe an answer, where it owed none. */
-  void endIdleness() {
-    if (regionId != 0 && !pinged) {
-      quietSinceMs = loop.millis();
-      if (lookAtMs > quietSinceMs + SILENCE_MS) {
-        lookIn(SILENCE_MS);
-      }
+      lookIn(PING_AFTER_MS);
     }
   }
 
@@ -146,7 +130,6 @@ final class PlayerConnection {
 
   private void receive(JsonNode reply) {
     quietSinceMs = loop.millis();
-    pinged = false;
     long id = reply.path("id").asLong();
     if (id != 0) {
       failures = 0;
@@ -177,25 +160,21 @@ final class PlayerConnection {
             }
           });
     }
-    boolean idle = regionId != 0 && !pinged && !listener.busy();
-    long leftMs = quietSinceMs + (idle ? IDLE_MS : SILENCE_MS) - nowMs;
-    if (leftMs > 0) {
-      lookIn(idle ? Math.min(nowMs + leftMs, renewAtMs) - nowMs : leftMs);
-    } else if (pinged) {
-      Objects.requireNonNull(channel).close();
-    } else {
-      pinged = true;
-      quietSinceMs = nowMs;
-      lookIn(SILENCE_MS);
+    long silentMs = nowMs - quietSinceMs;
+    if (silentMs < PING_AFTER_MS) {
+      lookIn(PING_AFTER_MS - silentMs);
+    } else if (silentMs < GIVE_UP_AFTER_MS) {
+      lookIn(GIVE_UP_AFTER_MS - silentMs);
       if (regionId != 0) {
         send("{\"id\":0,\"op\":\"ping\"}");
       }
+    } else {
+      Objects.requireNonNull(channel).close();
     }
   }
 
   private void lookIn(long delayMs) {
     stopLooking();
-    lookAtMs = loop.millis() + delayMs;
     look = loop.scheduleMs(delayMs, this::look);
   }
 

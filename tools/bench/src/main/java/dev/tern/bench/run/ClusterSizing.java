@@ -123,7 +123,7 @@ public final class ClusterSizing {
         .jvmOptions(jvmOptions(world))
         .apps(List.of(ClusterSpec.appOf(BenchState.class)))
         .settings(
-            PlayerSetup.settings(
+            PlayerSetup.onOneMachine(
                 world,
                 this::nodes,
                 options.defaults()

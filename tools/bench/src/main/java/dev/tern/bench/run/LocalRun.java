@@ -130,7 +130,10 @@ public final class LocalRun {
             region -> nodesOf(region, LocalNode::name).forEach(cluster::evictIdle),
             options.linger(),
             this::authorize,
-            PlayerSetup.entry(world.workload(), cluster));
+            PlayerSetup.entry(
+                world.workload(),
+                cluster.credentials(),
+                region -> PlayerSetup.portsOf(region, cluster)));
     UsageMeter meter = new UsageMeter(this::watchNodes);
     try (Checker checker = TimedRun.checker(world.workload(), roll, true);
         TimedRun drive = new TimedRun(world, roll, part, site, checker, say)) {
@@ -139,7 +142,7 @@ public final class LocalRun {
       Map<String, Long> wanBefore = wanBytes();
       RunClock clock =
           RunClock.startingAt(
-              Instant.now().plus(TIME_TO_CONNECT).plus(Generator.timeForPlayers(world)));
+              Instant.now().plus(TIME_TO_CONNECT).plus(Generator.timeForPlayers(world, part)));
       List<Tally> tallies = underFaults(drive, meter, clock);
       Map<String, Long> wan = wanBytes();
       wan.replaceAll((link, bytes) -> bytes - wanBefore.getOrDefault(link, 0L));
@@ -218,7 +221,7 @@ public final class LocalRun {
         new LocalControl(world.workload(), clock, world.timeline().seconds(), cluster.dir())) {
       saboteur.start();
       List<Tally> tallies = drive.run(clock, options.lanes(), clues);
-      notes.addAll(drive.notes());
+      notes.addAll(drive.playerCounts().notes(world.workload()));
       metering.join();
       saboteur.await();
       try {
@@ -323,7 +326,7 @@ public final class LocalRun {
     notes.add(
         world.workload().sockets() == null
             ? "clients sent their calls in rounds of " + options.linger().toNanos() / 1000 + " us"
-            : "each session was a WebSocket over TLS, with a token and a watch; calls left once a millisecond");
+            : "calls left once a millisecond");
     notes.add(
         "approximated: power loss freezes a process and undoes its unsynced writes; clock steps and isolation act inside the process");
     if (spec.regions().size() > 1) {

@@ -4,6 +4,7 @@ import dev.tern.bench.check.Digest;
 import dev.tern.bench.check.Findings;
 import dev.tern.bench.explain.StallEvidence;
 import dev.tern.bench.load.GeneratorShare;
+import dev.tern.bench.load.PlayerCounts;
 import dev.tern.bench.score.Tally;
 import java.util.List;
 import java.util.Map;
@@ -26,4 +27,5 @@ public record PartResult(
     Digest digest,
     Map<Integer, String> stems,
     StallEvidence clues,
+    PlayerCounts players,
     boolean readBack) {}

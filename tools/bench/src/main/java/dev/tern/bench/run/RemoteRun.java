@@ -6,6 +6,7 @@ import dev.tern.bench.explain.StallEvidence;
 import dev.tern.bench.load.ActorKeys;
 import dev.tern.bench.load.ActorPreloader;
 import dev.tern.bench.load.ClusterEntry;
+import dev.tern.bench.load.Generator;
 import dev.tern.bench.load.GeneratorShare;
 import dev.tern.bench.load.RunClock;
 import dev.tern.bench.report.Usage;
@@ -16,6 +17,7 @@ import dev.tern.bench.workload.BadWorkload;
 import dev.tern.bench.workload.Scale;
 import dev.tern.bench.workload.Workload;
 import dev.tern.bench.world.WorkloadModel;
+import dev.tern.local.Credentials;
 import dev.tern.server.config.ConfigFile;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -28,7 +30,6 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 
 /** One generator's steps in a run on servers that something else starts, and does the faults to. */
 public final class RemoteRun {
@@ -42,15 +43,18 @@ public final class RemoteRun {
   private final Consumer<String> say;
 
   public RemoteRun(
-      Workload workload, Scale scale, ServerList fleet, Duration linger, Consumer<String> say) {
+      Workload workload, Scale scale, ServerList fleet, Duration linger, Consumer<String> say)
+      throws IOException {
     this.world = new WorkloadModel(workload, scale);
     this.roll = new ActorKeys(world);
-    if (world.workload().sockets() != null) {
-      throw new BadWorkload(
-          "a workload with [sockets] runs on one machine only; remove that table");
-    }
+    Credentials credentials = fleet.credentials();
     this.site =
-        new ClusterEntry(fleet::seeds, fleet::evictIdle, linger, UnaryOperator.identity(), null);
+        new ClusterEntry(
+            fleet::seeds,
+            fleet::evictIdle,
+            linger,
+            client -> credentials == null ? client : credentials.authorize("bench", client),
+            PlayerSetup.entry(workload, credentials, fleet::webPorts));
     this.fleet = fleet;
     this.say = say;
   }
@@ -116,6 +120,7 @@ public final class RemoteRun {
   }
 
   public void load(GeneratorShare part) throws IOException, InterruptedException {
+    PlayerSetup.requireFiles(world, part);
     fleet.found(part.regions());
     try (Checker checker = TimedRun.checker(world.workload(), roll, false)) {
       new ActorPreloader(world, roll, part, site, checker, say).load();
@@ -140,9 +145,14 @@ public final class RemoteRun {
     boolean alone = part.isWhole(world.workload().regions().size());
     try (Checker checker = TimedRun.checker(world.workload(), roll, alone);
         TimedRun drive = new TimedRun(world, roll, part, site, checker, say)) {
+      long earlyMs = TIME_TO_CONNECT_MS + Generator.timeForPlayers(world, part).toMillis();
+      if (site.players() != null) {
+        say.accept(
+            "its players need " + Math.ceilDiv(earlyMs, 1000) + " s to connect, before the start");
+      }
       Instant start = whenToStart.get();
       RunClock clock = RunClock.startingAt(start);
-      if (clock.nowMs() > -TIME_TO_CONNECT_MS) {
+      if (clock.nowMs() > -earlyMs) {
         throw new BadWorkload(
             "the generator was not ready in time for the start; give a later --start");
       }
@@ -169,6 +179,7 @@ public final class RemoteRun {
           seen.digest(),
           roll.stems(),
           clues,
+          drive.playerCounts(),
           false);
     }
   }
@@ -216,6 +227,7 @@ public final class RemoteRun {
           seen.digest(),
           result.stems(),
           result.clues(),
+          result.players(),
           true);
     }
   }

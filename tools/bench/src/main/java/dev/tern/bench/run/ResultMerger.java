@@ -4,6 +4,7 @@ import dev.tern.bench.check.Digest;
 import dev.tern.bench.check.Findings;
 import dev.tern.bench.explain.StallEvidence;
 import dev.tern.bench.load.GeneratorShare;
+import dev.tern.bench.load.PlayerCounts;
 import dev.tern.bench.report.BenchReport;
 import dev.tern.bench.report.ReportBuilder;
 import dev.tern.bench.report.RunData;
@@ -37,6 +38,11 @@ public final class ResultMerger {
     results.forEach(it -> clues.add(it.clues()));
     results.forEach(it -> findings.add(it.findings()));
     List<String> notes = new ArrayList<>();
+    notes.addAll(
+        results.stream()
+            .map(PartResult::players)
+            .reduce(PlayerCounts.none(workload), PlayerCounts::plus)
+            .notes(workload));
     boolean readBack = results.stream().allMatch(PartResult::readBack);
     if (readBack) {
       Digest.Judgement order =

@@ -1,8 +1,13 @@
 package dev.tern.bench.run;
 
+import dev.tern.bench.players.PlayerEntry;
 import dev.tern.bench.workload.BadWorkload;
+import dev.tern.bench.workload.Scale;
 import dev.tern.bench.workload.Workload;
+import dev.tern.bench.world.WorkloadModel;
+import dev.tern.core.call.Role;
 import dev.tern.core.port.Address;
+import dev.tern.local.Credentials;
 import dev.tern.server.config.ConfigFile;
 import java.io.IOException;
 import java.net.URI;
@@ -19,6 +24,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The servers of a run across machines, as a file lists them: one {@code REGION HOST:PORT} a line.
@@ -26,10 +32,15 @@ import java.util.regex.Pattern;
 public final class ServerList {
   private static final Pattern LINE = Pattern.compile("(\\S+)\\s+(\\S+):([0-9]{1,5})");
   private static final int LEAST_DIRECTORY_REPLICAS = 3;
+  private static final String CLUSTER = "tern";
   private static final int NODES_A_GROUP = 3;
   private static final Duration FOUNDING_LIMIT = Duration.ofMinutes(5);
 
+  /** A node's settings name it from their own folder, so the two are copied together. */
+  private static final String SECURITY = "security";
+
   private final Workload workload;
+  private final Path configurations;
   private final List<Node> nodes = new ArrayList<>();
 
   /** A server, the {@code index}th of its region. */
@@ -43,7 +54,9 @@ public final class ServerList {
     }
   }
 
-  public ServerList(Workload workload, Path file) throws IOException {
+  /** {@code configurations} is the folder that {@link #configure} fills. */
+  public ServerList(Workload workload, Path file, Path configurations) throws IOException {
+    this.configurations = configurations;
     this.workload = workload;
     for (String line : Files.readAllLines(file)) {
       Matcher node = LINE.matcher(line.strip());
@@ -78,9 +91,16 @@ public final class ServerList {
 
   /** Writes each node's configuration into the folder, and returns a line about each. */
   public List<String> configure(
-      Path folder, String dataDir, Map<String, Object> settings, boolean defaults)
+      Scale scale, String dataDir, Map<String, Object> askedFor, boolean defaults)
       throws IOException {
-    Files.createDirectories(folder);
+    Files.createDirectories(configurations);
+    Map<String, Object> settings =
+        defaults ? Tuning.untuned(askedFor) : Tuning.acrossMachines(workload, askedFor);
+    if (workload.sockets() != null) {
+      settings =
+          PlayerSetup.settings(
+              new WorkloadModel(workload, scale), it -> seeds(it).size(), "0.0.0.0/0", settings);
+    }
     List<String> lines = new ArrayList<>();
     for (Node node : nodes) {
       List<Node> neighbours = in(node.region());
@@ -101,14 +121,64 @@ public final class ServerList {
       config.put(
           "store.directory",
           directory().stream().map(it -> it.region() + "/" + it.address()).toList());
-      config.putAll(
-          defaults ? Tuning.untuned(settings) : Tuning.acrossMachines(workload, settings));
-      Path file = folder.resolve(node.name() + ".toml");
+      if (workload.sockets() != null) {
+        config.putAll(certify(node));
+      }
+      config.putAll(settings);
+      Path file = configurations.resolve(node.name() + ".toml");
       ConfigFile.write(file, config);
       lines.add(
           file + " " + node.address() + " " + zone(node) + (founds(node) ? "" : joinsLater(node)));
     }
     return lines;
+  }
+
+  private Map<String, String> certify(Node node) {
+    Map<String, String> settings = new TreeMap<>();
+    Path folder = configurations.toAbsolutePath();
+    new Credentials(folder.resolve(SECURITY), CLUSTER)
+        .issue(node.name(), List.of(node.host()))
+        .forEach((key, file) -> settings.put(key, folder.relativize(file).toString()));
+    return settings;
+  }
+
+  /** Null unless the sessions are real players, whose cluster is secured. */
+  @Nullable Credentials credentials() {
+    if (workload.sockets() == null) {
+      return null;
+    }
+    Credentials credentials = new Credentials(configurations.resolve(SECURITY), CLUSTER);
+    if (!Files.exists(credentials.authority())) {
+      throw new BadWorkload(
+          "there is no "
+              + credentials.authority()
+              + "; copy the folder that 'configure' wrote to this machine, and name it with --conf");
+    }
+    return credentials;
+  }
+
+  List<PlayerEntry.WebPort> webPorts(String region) {
+    return seeds(workload.region(region)).stream()
+        .map(it -> new PlayerEntry.WebPort(it, it.port() + 1))
+        .toList();
+  }
+
+  private HttpClient newHttpClient() {
+    HttpClient.Builder http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
+    return (credentials() instanceof Credentials it ? http.sslContext(it.trust()) : http).build();
+  }
+
+  private HttpRequest request(Node node, String method, String path, Duration limit) {
+    Credentials credentials = credentials();
+    String root = (credentials == null ? "http://" : "https://") + node.host();
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder(URI.create(root + ":" + (node.port() + 1) + path))
+            .method(method, HttpRequest.BodyPublishers.noBody())
+            .timeout(limit);
+    if (credentials != null) {
+      request.header("Authorization", "Bearer " + credentials.token("bench", Role.ADMIN));
+    }
+    return request.build();
   }
 
   private static String joinsLater(Node node) {
@@ -127,7 +197,7 @@ public final class ServerList {
             .filter(it -> founds(it) && own.contains(workload.region(it.region())))
             .toList();
     long startNanos = System.nanoTime();
-    try (HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+    try (HttpClient http = newHttpClient()) {
       for (Node node : awaited) {
         for (String says = ask(http, node, "GET", "/readyz");
             !says.startsWith("ready");
@@ -144,13 +214,9 @@ public final class ServerList {
     }
   }
 
-  private static String ask(HttpClient http, Node node, String method, String path)
+  private String ask(HttpClient http, Node node, String method, String path)
       throws InterruptedException {
-    HttpRequest request =
-        HttpRequest.newBuilder(URI.create("http://" + node.host() + ":" + (node.port() + 1) + path))
-            .method(method, HttpRequest.BodyPublishers.noBody())
-            .timeout(Duration.ofSeconds(2))
-            .build();
+    HttpRequest request = request(node, method, path, Duration.ofSeconds(2));
     try {
       return http.send(request, HttpResponse.BodyHandlers.ofString()).body();
     } catch (IOException e) {
@@ -166,18 +232,14 @@ public final class ServerList {
 
   /** Has a region's nodes drop their idle actors from memory. */
   void evictIdle(int region) throws IOException, InterruptedException {
-    try (HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+    try (HttpClient http = newHttpClient()) {
       for (Node node : in(workload.regions().get(region)).stream().filter(this::founds).toList()) {
-        URI root = URI.create("http://" + node.host() + ":" + (node.port() + 1));
-        HttpRequest request =
-            HttpRequest.newBuilder(root.resolve("/v1/admin/node/evict"))
-                .POST(HttpRequest.BodyPublishers.noBody())
-                .timeout(Duration.ofSeconds(30))
-                .build();
+        HttpRequest request = request(node, "POST", "/v1/admin/node/evict", Duration.ofSeconds(30));
         HttpResponse<String> response = http.send(request, HttpResponse.BodyHandlers.ofString());
         // A node that is slow to answer says 503, and evicts all the same.
         if (response.statusCode() != 200 && response.statusCode() != 503) {
-          throw new IOException(root + " would not evict its idle actors: " + response.body());
+          throw new IOException(
+              node.name() + " would not evict its idle actors: " + response.body());
         }
       }
     }

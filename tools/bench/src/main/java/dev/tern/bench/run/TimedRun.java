@@ -7,6 +7,7 @@ import dev.tern.bench.load.ActorKeys;
 import dev.tern.bench.load.ClusterEntry;
 import dev.tern.bench.load.Generator;
 import dev.tern.bench.load.GeneratorShare;
+import dev.tern.bench.load.PlayerCounts;
 import dev.tern.bench.load.RunClock;
 import dev.tern.bench.score.Tally;
 import dev.tern.bench.score.TallyKind;
@@ -118,8 +119,8 @@ final class TimedRun implements AutoCloseable {
     return generator.finish();
   }
 
-  List<String> notes() {
-    return generator.notesOnStayers();
+  PlayerCounts playerCounts() {
+    return generator.playerCounts();
   }
 
   @Override

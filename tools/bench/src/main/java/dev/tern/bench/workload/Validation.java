@@ -49,6 +49,10 @@ final class Validation {
     require(
         workload.sockets() == null || workload.sockets().tokenLifeS() >= 10,
         "sockets.token_life_s: must be at least 10");
+    require(
+        workload.sockets() == null
+            || (workload.sockets().roomSize() >= 0 && workload.sockets().roomSize() <= 100),
+        "sockets.room_size: must be from 0, for no rooms, to 100");
     if (!problems.isEmpty()) {
       throw new BadWorkload(String.join("\n", problems));
     }

@@ -74,7 +74,7 @@ public record Workload(
       double doubleLoginShare) {}
 
   /** The one table that may be left out. With it, each session is a real player's WebSocket. */
-  public record PlayerSockets(int tokenLifeS) {}
+  public record PlayerSockets(int tokenLifeS, int roomSize) {}
 
   /** How sessions gather in matches, and players in guilds. */
   public record Groups(

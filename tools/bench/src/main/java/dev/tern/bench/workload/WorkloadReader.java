@@ -50,6 +50,9 @@ public final class WorkloadReader {
     try {
       ObjectNode tables = (ObjectNode) STRICT.readTree(toml);
       tables.putIfAbsent("sockets", tables.nullNode());
+      if (tables.get("sockets") instanceof ObjectNode sockets) {
+        sockets.putIfAbsent("room_size", sockets.numberNode(0));
+      }
       workload = STRICT.treeToValue(tables, Workload.class);
     } catch (JsonMappingException e) {
       throw new BadWorkload(path(e) + ": " + explain(e));

@@ -1,6 +1,7 @@
 package dev.tern.bench.world;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
@@ -107,6 +108,11 @@ public final class Sessions {
 
   public int region(int session) {
     return regions.getInt(session);
+  }
+
+  /** How many sessions of its region come before it. */
+  public int rankInRegion(int session) {
+    return Arrays.binarySearch(byRegion[region(session)], session);
   }
 
   public boolean hasEnded(int session, int timeMs) {

@@ -52,8 +52,8 @@ final class RemoteSteps {
 
     @Override
     boolean run() throws IOException {
-      new ServerList(given.workload(), servers)
-          .configure(out, dataDir, settings.typed(), settings.defaults)
+      new ServerList(given.workload(), servers, out)
+          .configure(given.scaleOnCluster(), dataDir, settings.typed(), settings.defaults)
           .forEach(this::say);
       return true;
     }
@@ -73,13 +73,20 @@ final class RemoteSteps {
     @Option(names = "--servers", required = true, paramLabel = "LIST", description = SERVERS)
     Path servers;
 
+    @Option(
+        names = "--conf",
+        paramLabel = "D",
+        description =
+            "What configure wrote, if the workload has sockets (default: ${DEFAULT-VALUE}).")
+    Path conf = Path.of("conf");
+
     @Mixin ClientOptions clients = new ClientOptions();
 
     RemoteRun remote() throws IOException {
       return new RemoteRun(
           given.workload(),
           given.scaleOnCluster(),
-          new ServerList(given.workload(), servers),
+          new ServerList(given.workload(), servers, conf),
           clients.linger(),
           this::say);
     }
