@@ -14,6 +14,8 @@
   <!-- JRaft warns of each failed heartbeat. The store reports what matters in its own words. -->
   <logger name="com.alipay.sofa" level="ERROR"/>
   <logger name="io.netty" level="WARN"/>
+  <!-- It warns of each client that gave up during its handshake, as thousands do in a crowd. -->
+  <logger name="io.netty.handler.ssl.SslHandler" level="ERROR"/>
   <root level="${tern.log:-INFO}">
     <appender-ref ref="queued"/>
   </root>

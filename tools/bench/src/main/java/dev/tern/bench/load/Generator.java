@@ -23,6 +23,9 @@ public final class Generator implements AutoCloseable {
 
   private static final int SOCKET_CALLS_PER_LANE_S = 8000;
 
+  /** A lane must answer its players' pings, and bring a share of them back in seconds. */
+  private static final int SOCKETS_PER_LANE = 5000;
+
   private static final int MOST_LANES = 64;
   private static final Duration CONNECT_PATIENCE = Duration.ofSeconds(3);
   private static final int REDIAL_MS = 500;
@@ -71,11 +74,15 @@ public final class Generator implements AutoCloseable {
         dial(region, CallerSettings.defaults(), _ -> {}, clock);
         continue;
       }
+      double needed =
+          Math.max(
+              stage.world().peakRate(region) / callsPerLaneS,
+              site.players() == null
+                  ? 0
+                  : (double) stage.world().sessions().count(region, 0) / SOCKETS_PER_LANE);
       int count =
           Math.clamp(
-              lanesARegion > 0
-                  ? lanesARegion
-                  : (long) Math.ceil(stage.world().peakRate(region) / part.of() / callsPerLaneS),
+              lanesARegion > 0 ? lanesARegion : (long) Math.ceil(needed / part.of()),
               1,
               MOST_LANES);
       for (int i = 0; i < count; i++) {

@@ -14,6 +14,7 @@ import dev.tern.core.caller.CallerSettings;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
 import dev.tern.transport.Endpoint;
+import dev.tern.transport.PacedQueue;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -114,7 +115,12 @@ final class LoadClient {
     if (players != null) {
       var around =
           new PlayerClient.Surroundings(
-              (Endpoint) loop(), players, region, this::attemptEnded, this::fail);
+              (Endpoint) loop(),
+              new PacedQueue(loop(), 1),
+              players,
+              region,
+              this::attemptEnded,
+              this::fail);
       sockets = new SessionSockets(this, around, ownSessions);
     }
   }

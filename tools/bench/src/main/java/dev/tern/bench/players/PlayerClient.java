@@ -9,6 +9,7 @@ import dev.tern.core.NumberedKey;
 import dev.tern.core.caller.AttemptObserver;
 import dev.tern.core.port.Address;
 import dev.tern.transport.Endpoint;
+import dev.tern.transport.PacedQueue;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import java.util.ArrayList;
@@ -28,10 +29,12 @@ public final class PlayerClient {
   /**
    * What all the players of one loop share.
    *
+   * @param dials players who lose their node dial on their own devices, and here must share a loop
    * @param failures hears what was thrown over an answer, which must not pass for a broken socket
    */
   public record Surroundings(
       Endpoint loop,
+      PacedQueue dials,
       PlayerEntry entry,
       int region,
       AttemptObserver attempts,
@@ -56,8 +59,7 @@ public final class PlayerClient {
     this.around = around;
     this.loop = around.loop();
     this.numbers = new UpdateNumbers(loop.random());
-    this.connection =
-        new PlayerConnection(loop, around.entry(), around.region(), subject, new Carrier());
+    this.connection = new PlayerConnection(around, subject, new Carrier());
     connection.dial();
   }
 

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
 import dev.tern.transport.Endpoint;
+import dev.tern.transport.PacedQueue;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
@@ -36,6 +37,7 @@ final class PlayerConnection {
   }
 
   private final Endpoint loop;
+  private final PacedQueue dials;
   private final PlayerEntry entry;
   private final int region;
   private final String subject;
@@ -51,11 +53,11 @@ final class PlayerConnection {
   private long regionAheadMs;
   private boolean closed;
 
-  PlayerConnection(
-      Endpoint loop, PlayerEntry entry, int region, String subject, Listener listener) {
-    this.loop = loop;
-    this.entry = entry;
-    this.region = region;
+  PlayerConnection(PlayerClient.Surroundings around, String subject, Listener listener) {
+    this.loop = around.loop();
+    this.dials = around.dials();
+    this.entry = around.entry();
+    this.region = around.region();
     this.subject = subject;
     this.listener = listener;
     // As a load balancer would spread them.
@@ -81,6 +83,10 @@ final class PlayerConnection {
   }
 
   void dial() {
+    dials.submit(this::dialNow);
+  }
+
+  private void dialNow() {
     List<PlayerEntry.WebPort> nodes = entry.nodes().apply(region);
     if (closed) {
       return;
