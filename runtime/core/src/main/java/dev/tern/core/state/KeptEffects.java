@@ -59,6 +59,11 @@ final class KeptEffects {
     return taken;
   }
 
+  void add(Effect.TaskStart start) {
+    effects = effects.isEmpty() ? new ArrayList<>() : effects;
+    effects.add(start);
+  }
+
   /** Takes what a turn has asked for, or returns why its update must be refused. */
   @Nullable Answer keep(List<Effect> asked, TurnContext context) {
     Answer objection = origin.objectionToEffects();
