@@ -3,8 +3,8 @@ package dev.tern.bench.load;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.spi.Answer;
-import dev.tern.api.spi.Codecs;
 import dev.tern.api.spi.Output;
+import dev.tern.api.spi.codec.Codecs;
 import dev.tern.bench.actors.BenchRoom;
 import java.util.ArrayList;
 import java.util.List;
