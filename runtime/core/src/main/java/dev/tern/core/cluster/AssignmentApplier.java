@@ -6,6 +6,7 @@ import dev.tern.core.cluster.ClusterMessage.Released;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Network;
+import dev.tern.core.port.Peer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -122,6 +123,10 @@ final class AssignmentApplier {
     return !closed && assignment.members().contains(self) && servesAll()
         ? tenant.newsHeldMs()
         : ShardHost.ANY_TIME;
+  }
+
+  int newsHeldMs(int region, Peer host) {
+    return tenant.newsHeldMs(region, host);
   }
 
   /** The load of each shard that has been served ever since the last sample. */

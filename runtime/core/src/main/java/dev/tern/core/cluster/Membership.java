@@ -58,7 +58,8 @@ public final class Membership extends ViewRoutes implements Cluster {
             clock,
             this::tellListeners,
             this::retired,
-            this::newsHeldMs);
+            this::newsHeldMs,
+            (region, host) -> running == null ? 0 : running.holdings().newsHeldMs(region, host));
     this.watchers = new ViewSubscribers(loop);
     this.storeTrust =
         new RollbackState(

@@ -5,11 +5,13 @@ import dev.tern.core.cluster.ClusterMessage.Ping;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Network;
+import dev.tern.core.port.Peer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
+import java.util.function.ToIntBiFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +40,7 @@ final class RemoteRegions {
   private final Runnable ownersChanged;
   private final BooleanSupplier retired;
   private final IntSupplier newsHeld;
+  private final ToIntBiFunction<Integer, Peer> newsHeldFor;
   private final BitSet ownShards = new BitSet();
 
   /** By id, less one. This host's own region has an entry that is never used. */
@@ -60,7 +63,9 @@ final class RemoteRegions {
       RegionClock clock,
       Runnable ownersChanged,
       BooleanSupplier retired,
-      IntSupplier newsHeld) {
+      IntSupplier newsHeld,
+      ToIntBiFunction<Integer, Peer> newsHeldFor) {
+    this.newsHeldFor = newsHeldFor;
     this.newsHeld = newsHeld;
     this.retired = retired;
     this.clock = clock;
@@ -215,7 +220,8 @@ final class RemoteRegions {
           .filter(it -> it.roundTripMs() >= 0 && nowMs - it.echoedAtMs() <= QUIET_MS)
           .forEach(it -> hears.set(it.id));
     }
-    host.ping(self.address(), chart, known(far), answer, clock, newsHeldMs, hears, nowMs);
+    int heldMs = Math.max(newsHeldMs, newsHeldFor.applyAsInt(far.id, host.peer()));
+    host.ping(self.address(), chart, known(far), answer, clock, heldMs, hears, nowMs);
   }
 
   private ViewVersion known(RemoteRegion far) {

@@ -3,6 +3,7 @@ package dev.tern.core.cluster;
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
+import dev.tern.core.port.Peer;
 import dev.tern.core.schema.Schema;
 import java.util.Collection;
 import java.util.List;
@@ -82,6 +83,11 @@ public interface ShardHost {
 
   /** For how long its store or standby may have kept confirmed news from the other regions. */
   default int newsHeldMs() {
+    return 0;
+  }
+
+  /** The same of news that waits for the link to one host, where pings overtake it. */
+  default int newsHeldMs(int region, Peer host) {
     return 0;
   }
 

@@ -498,9 +498,6 @@ public final class Copy extends Activation {
       subscription.renewIfInDoubt(prefix.version());
     }
     subscription.pursue(nowMs, prefix.version());
-    if (subscription.lostHost()) {
-      journal.rewind();
-    }
     journal.pursue(nowMs, subscription.reachable());
     view.pursue(nowMs);
     snapshots.pursue(nowMs);

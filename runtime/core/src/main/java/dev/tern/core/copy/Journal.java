@@ -44,7 +44,9 @@ final class Journal {
     final long closedAtMs;
     @Nullable UpdateBatch batch;
     @Nullable Entry next;
-    boolean journaled;
+
+    /** The size of all the batches that this copy has had before it. */
+    private long offsetBytes;
 
     /** Whether it has been kept out of the store, because its verdicts may join the open batch. */
     boolean withheld;
@@ -63,7 +65,6 @@ final class Journal {
       this.first = first;
       this.last = last;
       this.sizeBytes = sizeBytes;
-      this.journaled = true;
     }
   }
 
@@ -102,7 +103,7 @@ final class Journal {
     this.shard = shard;
     this.id = id;
     this.activation = activation;
-    this.sender = new JournalSender(shard, this, link);
+    this.sender = new JournalSender(shard, id, this, link);
   }
 
   void startAt(long position) {
@@ -173,9 +174,9 @@ final class Journal {
     return totalBytes;
   }
 
-  /** The time from the oldest batch to the newest. */
-  long grewForMs() {
-    return oldest == null || newest == null ? 0 : newest.closedAtMs - oldest.closedAtMs;
+  /** The size of the unresolved batches before one. */
+  long bytesBefore(Entry entry) {
+    return oldest == null ? 0 : entry.offsetBytes - oldest.offsetBytes;
   }
 
   /** The first batch that is not wholly resolved. */
@@ -252,7 +253,7 @@ final class Journal {
     for (int left = in.readCount(); left > 0; left--) {
       Entry entry = new Entry(first, first + in.readVarLong(), in.readVarInt(), nowMs);
       if (entry.last > resolved) {
-        link(entry);
+        sender.stored(link(entry));
       }
       first = entry.last + 1;
     }
@@ -285,7 +286,7 @@ final class Journal {
   void pushed(Push push, boolean progress) {
     throttle.storeLags(push.storeLagMs(), shard.host().loop().millis());
     if (progress) {
-      sender.progressed();
+      sender.answered();
     }
   }
 
@@ -312,9 +313,7 @@ final class Journal {
       reside(oldest.batch == null ? 0 : -oldest.sizeBytes);
     }
     newest = oldest == null ? null : newest;
-    sender.skipThrough(position);
-    sender.progressed();
-    sender.send();
+    sender.resolved(position);
   }
 
   /** Deletes batches up to a position, in the batch that saves their verdicts and their state. */
@@ -334,7 +333,7 @@ final class Journal {
     if (!reachable) {
       throttle.interrupt();
     }
-    sender.pursue(nowMs, reachable);
+    sender.pursue(nowMs);
   }
 
   /** Sends all again, to a sequencer in a new place. */
@@ -360,6 +359,7 @@ final class Journal {
   }
 
   void discard() {
+    sender.close();
     reside(-residentBytes);
     shard.host().stats().addBacklog(resolved - accepted);
   }
@@ -422,6 +422,7 @@ final class Journal {
       oldest = entry;
     } else {
       newest.next = entry;
+      entry.offsetBytes = newest.offsetBytes + newest.sizeBytes;
     }
     newest = entry;
     sender.added(entry);
@@ -431,7 +432,7 @@ final class Journal {
   }
 
   private void journaled(Entry entry) {
-    entry.journaled = true;
+    sender.stored(entry);
     spillIf(!sender.sendsNext(entry) && (residentBytes > MAX_RESIDENT_BYTES || crowded()), entry);
   }
 

@@ -1,61 +1,66 @@
 package dev.tern.core.copy;
 
-import dev.tern.core.link.Backoff;
+import dev.tern.core.ActorId;
+import dev.tern.core.link.HostLink;
+import dev.tern.core.link.ShardMessage;
 import dev.tern.core.link.ShardMessage.Received;
+import dev.tern.core.link.ShardMessage.Submit;
 import dev.tern.core.sequencer.UpdateBatch;
 import dev.tern.core.shard.HostStats;
+import dev.tern.core.shard.LinkFlow;
 import dev.tern.core.shard.Shard;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Sends a {@link Journal}'s stored batches to the sequencer, as far as its credit goes. Silence may
- * only mean a slow link, so more than a little is repeated only once the sequencer has said that it
- * lacks it.
- */
-final class JournalSender {
-  /** A backlog leaves a little at a time. Each commit, each answer and each chore sends more. */
-  private static final int SENT_BYTES_A_TURN = 512 << 10;
+/** Sends a {@link Journal}'s stored batches to the sequencer, as far as its host has room. */
+final class JournalSender extends LinkFlow {
+  /** So much may await its verdicts whatever the room, which is enough for a quiet actor. */
+  private static final int ASSURED_BYTES = 64 << 10;
 
-  /** With much credit, spilled batches are read so far ahead. */
+  /** A backlog may have so many times the room that stays free, so another always finds some. */
+  private static final int TIMES_FREE = 8;
+
+  /** With much room, spilled batches are read so far ahead. */
   private static final int READ_AHEAD_BYTES = 2 << 20;
 
   private static final int READ_AHEAD_BATCHES = 256;
 
-  /** A journal of no more costs about as much to repeat as to ask after. */
-  private static final int REPEATED_BYTES = 1 << 10;
+  private enum State {
+    SENDING,
+    /** An empty batch is next. The sequencer answers it with what it has. */
+    ASKING,
+    /** The sequencer had no room, so nothing leaves until it gives a verdict or has had time. */
+    REFUSED,
+    CLOSED
+  }
 
-  private final Shard shard;
   private final Journal journal;
-  private final Subscription link;
-  private final Backoff retry = new Backoff();
-  private final SendRate rate = new SendRate();
-
-  /** The batches from the first of these up to the second are on their way. */
-  private Journal.@Nullable Entry unreceived;
-
+  private final Subscription subscription;
+  private State state = State.SENDING;
   private Journal.@Nullable Entry unsent;
-  private long flyingBytes;
-  private long highestReceived;
-  private int creditBytes;
-  private long creditEndsMs = Long.MIN_VALUE;
+  private long storedThrough;
+
+  /** Counts the times that it has gone back, so that one gap has it do so once. */
+  private int round;
+
   private boolean refilling;
 
-  /** Whether it awaits word of what has arrived. More would be sent in vain, behind a gap. */
-  private boolean asking;
-
-  JournalSender(Shard shard, Journal journal, Subscription link) {
-    this.shard = shard;
+  JournalSender(Shard shard, ActorId id, Journal journal, Subscription subscription) {
+    super(shard, id, false);
     this.journal = journal;
-    this.link = link;
+    this.subscription = subscription;
   }
 
   /** Notes the journal's newest batch. */
   void added(Journal.Entry entry) {
     if (entry == journal.head()) {
-      retry.restart(entry.closedAtMs);
+      answered();
     }
-    unreceived = unreceived == null ? entry : unreceived;
     unsent = unsent == null ? entry : unsent;
+  }
+
+  void stored(Journal.Entry entry) {
+    storedThrough = Math.max(storedThrough, entry.last);
   }
 
   /**
@@ -63,10 +68,9 @@ final class JournalSender {
    */
   boolean offer(Journal.Entry newest, UpdateBatch batch) {
     int mostUpdates = shard.host().thresholds().updatesAtOnce();
-    if (newest != unreceived || batch.count() > mostUpdates || !link.offer(batch)) {
+    if (newest != journal.head() || batch.count() > mostUpdates || !subscription.offer(batch)) {
       return false;
     }
-    flyingBytes += newest.sizeBytes;
     unsent = null;
     return true;
   }
@@ -76,128 +80,144 @@ final class JournalSender {
   }
 
   void take(Received news) {
-    asking = false;
     // Such a sequencer was restored from a backup, and first has to skip what it lacks.
-    if (news.position() < journal.resolved()) {
+    if (news.round() != round || news.position() < journal.resolved()) {
       return;
     }
-    long nowMs = shard.host().loop().millis();
-    if (news.dropped()) {
+    if (news.fate() != Received.Fate.KNOWN) {
       forgetSent();
-    }
-    if (news.position() > highestReceived) {
-      highestReceived = news.position();
-      retry.restart(nowMs);
+      enter(news.fate() == Received.Fate.NO_ROOM ? State.REFUSED : State.SENDING);
     }
     skipThrough(news.position());
-    creditBytes = news.creditBytes();
-    creditEndsMs = nowMs + Received.CREDIT_LASTS_MS;
     send();
   }
 
-  /** Says that verdicts have come, so that nothing need be sent again for a while. */
-  void progressed() {
-    asking = false;
-    if (unreceived == journal.head()) {
-      creditBytes = Math.max(creditBytes, Received.FREE_BYTES);
-    }
-    retry.restart(shard.host().loop().millis());
-  }
-
-  /** Says that the sequencer has all up to a position. */
-  void skipThrough(long position) {
-    for (; unreceived != null && unreceived.last <= position; unreceived = unreceived.next) {
-      if (unreceived == unsent) {
-        unsent = unreceived.next;
-      } else {
-        flyingBytes -= unreceived.sizeBytes;
-      }
-    }
+  /** Says that the updates up to a position have their verdicts. */
+  void resolved(long position) {
+    skipThrough(position);
+    answered();
+    enter(State.SENDING);
+    send();
   }
 
   /** Sends on, or looks into what was sent if there has been no progress for too long. */
-  void pursue(long nowMs, boolean reachable) {
-    if (!reachable) {
-      retry.expedite();
-    } else if (unsent != journal.head() && retry.wasDueAt(nowMs - heldMs()) && retry.fire(nowMs)) {
-      repeatOrAsk();
-    } else {
-      send();
+  void pursue(long nowMs) {
+    send();
+    if (link() instanceof HostLink link && !hasRoom()) {
+      link.askForRoom();
+    }
+    if ((unsent != journal.head() || state == State.REFUSED) && isOverdue(nowMs)) {
+      boolean small = journal.totalBytes() <= REPEATED_BYTES;
+      enter(small || state == State.REFUSED ? State.SENDING : State.ASKING);
+      if (small) {
+        forgetSent();
+      }
+      wake();
     }
   }
 
-  /** Without credit only a little is repeated, before the sequencer says what it has. */
+  /** A sequencer that has the first batch already says how far to skip. */
   void rewind() {
-    asking = false;
     forgetSent();
-    creditEndsMs = Long.MIN_VALUE;
+    enter(State.SENDING);
     send();
   }
 
   void send() {
-    if (unsent == null || asking) {
+    if (journal.head() == null) {
       return;
     }
-    long nowMs = shard.host().loop().millis();
-    long limitBytes = Math.min(allowedBytes(nowMs), flyingBytes + SENT_BYTES_A_TURN);
-    while (unsent != null && unsent.journaled && flyingBytes < limitBytes && rate.allows(nowMs)) {
-      if (unsent.batch == null) {
-        refill(unsent, nowMs);
-        return;
-      }
-      if (!link.submit(unsent.batch.after(journal.resolved()))) {
-        return;
-      }
-      flyingBytes += unsent.sizeBytes;
-      rate.sent(unsent.sizeBytes, journal.totalBytes(), journal.grewForMs());
-      journal.sent(unsent);
+    if (resumeTowards(subscription.region())) {
+      forgetSent();
+      enter(State.SENDING);
+    }
+    release(storedThrough);
+    wake();
+    if (journal.spilled() && readsAhead()) {
+      readAhead();
+    }
+  }
+
+  void close() {
+    state = State.CLOSED;
+  }
+
+  @Override
+  public int nextBytes() {
+    if (state != State.SENDING || shard.closed()) {
+      return state == State.ASKING && !shard.closed() ? 1 : 0;
+    }
+    if (unsent == null || unsent.last > cleared() || !hasRoom()) {
+      return 0;
+    }
+    if (unsent.batch == null) {
+      refill(unsent);
+      return 0;
+    }
+    return unsent.sizeBytes;
+  }
+
+  @Override
+  protected ShardMessage next() {
+    UpdateBatch batch;
+    if (state == State.ASKING) {
+      state = State.SENDING;
+      batch =
+          new UpdateBatch.Builder(unsent != null ? unsent.first : journal.closedThrough() + 1)
+              .build();
+    } else {
+      Journal.Entry entry = Objects.requireNonNull(unsent);
+      batch = Objects.requireNonNull(entry.batch).after(journal.resolved());
+      journal.sent(entry);
+      unsent = entry.next;
+    }
+    return new Submit(id, subscription.number(), round, batch.bytes());
+  }
+
+  @Override
+  public long newsSinceMs() {
+    return Long.MAX_VALUE;
+  }
+
+  private void enter(State next) {
+    state = state == State.CLOSED ? state : next;
+  }
+
+  /** Other links are told of the same room, so one has at most half of it on its way. */
+  private boolean hasRoom() {
+    long unresolvedBytes = unsent == null ? 0 : journal.bytesBefore(unsent);
+    return unresolvedBytes < ASSURED_BYTES
+        || (link() instanceof HostLink link
+            && unresolvedBytes < TIMES_FREE * link.roomBytes()
+            && 2 * link.flyingBytes() < link.roomBytes());
+  }
+
+  private boolean readsAhead() {
+    return link() instanceof HostLink link
+        && link.roomBytes() >= READ_AHEAD_BYTES
+        && !shard.host().budgets().queued().exceeded();
+  }
+
+  private void skipThrough(long position) {
+    while (unsent != null && unsent.last <= position) {
       unsent = unsent.next;
     }
-    if (journal.spilled() && readsAhead(nowMs)) {
-      readAhead(nowMs);
-    }
-  }
-
-  /** An empty batch follows those that were sent, and the sequencer says if it leaves a gap. */
-  private void repeatOrAsk() {
-    if (journal.totalBytes() <= REPEATED_BYTES) {
-      rewind();
-    } else {
-      long next = unsent != null ? unsent.first : journal.closedThrough() + 1;
-      asking = link.submit(new UpdateBatch.Builder(next).build());
-    }
-  }
-
-  /** For how long what was sent may have waited for the standby, as a repeat would behind it. */
-  private long heldMs() {
-    return link.region() == shard.host().cluster().region()
-        ? 0
-        : shard.host().standby().gate().recentWaitMs();
-  }
-
-  private int allowedBytes(long nowMs) {
-    return nowMs < creditEndsMs ? creditBytes : Received.FREE_BYTES;
-  }
-
-  private boolean readsAhead(long nowMs) {
-    return allowedBytes(nowMs) >= READ_AHEAD_BYTES && !shard.host().budgets().queued().exceeded();
   }
 
   private void forgetSent() {
     if (unsent != journal.head()) {
       shard.host().stats().add(HostStats.Event.BATCH_RESENT);
     }
-    unreceived = journal.head();
     unsent = journal.head();
-    flyingBytes = 0;
+    round++;
   }
 
-  private void readAhead(long nowMs) {
+  private void readAhead() {
     Journal.Entry entry = unsent;
     int bytes = 0;
     for (int i = 0; entry != null && i < READ_AHEAD_BATCHES && bytes < READ_AHEAD_BYTES; i++) {
       if (entry.batch == null) {
-        refill(entry, nowMs);
+        refill(entry);
         return;
       }
       bytes += entry.sizeBytes;
@@ -205,12 +225,12 @@ final class JournalSender {
     }
   }
 
-  private void refill(Journal.Entry from, long nowMs) {
+  private void refill(Journal.Entry from) {
     if (!refilling) {
       refilling = true;
       journal.refill(
           from,
-          readsAhead(nowMs) ? READ_AHEAD_BYTES : Journal.REFILL_BYTES,
+          readsAhead() ? READ_AHEAD_BYTES : Journal.REFILL_BYTES,
           () -> {
             refilling = false;
             send();

@@ -78,7 +78,6 @@ final class Subscription {
   private long askedUnder;
   private long waitsUntilMs;
   private @Nullable Peer askedHost;
-  private @Nullable Peer submittedTo;
   private long nextGapReportMs = Long.MIN_VALUE;
 
   Subscription(Shard shard, ActorId id) {
@@ -391,30 +390,15 @@ final class Subscription {
         && sequencer.equals(push.sequencer());
   }
 
-  /** Passes a journaled batch to the sequencer, and says whether it left. */
-  boolean submit(UpdateBatch batch) {
-    return send(new Submit(id, number, batch.bytes()));
-  }
-
   /** Returns whether the sequencer is in this shard, and has taken a batch of the open commit. */
   boolean offer(UpdateBatch batch) {
     return current
         && sequencer.region() == shard.host().cluster().region()
-        && shard.offer(new Submit(id, number, batch.bytes()));
+        && shard.offer(new Submit(id, number, 0, batch.bytes()));
   }
 
   boolean send(ShardMessage.ToSequencer message) {
-    if (submittedTo == null && message instanceof Submit) {
-      submittedTo = host();
-    }
     return reachable() && shard.send(region(), message);
-  }
-
-  /** Whether a host that was sent updates has been replaced since. It says so once. */
-  boolean lostHost() {
-    boolean lost = submittedTo != null && host() instanceof Peer now && !now.equals(submittedTo);
-    submittedTo = lost ? null : submittedTo;
-    return lost;
   }
 
   /**

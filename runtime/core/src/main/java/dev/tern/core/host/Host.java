@@ -22,12 +22,14 @@ import dev.tern.core.ownership.EvacuationPacer;
 import dev.tern.core.ownership.NameRefills;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Network;
+import dev.tern.core.port.Peer;
 import dev.tern.core.port.Protocol;
 import dev.tern.core.quarantine.Quarantine;
 import dev.tern.core.recovery.RecoveryHandler;
 import dev.tern.core.recovery.RecoveryMessage;
 import dev.tern.core.schema.Catalog;
 import dev.tern.core.schema.Schema;
+import dev.tern.core.sequencer.InboxBudget;
 import dev.tern.core.shard.CircuitBreaker;
 import dev.tern.core.shard.CopyMemory;
 import dev.tern.core.shard.EffectTimeSlice;
@@ -97,7 +99,14 @@ public final class Host implements ShardHost {
     HostStandby standby =
         new HostStandby(loop, store, directory, cluster, catalog, budgets.awaitingStandby());
     NeedsNetwork withNeeds = new NeedsNetwork(network, store, standby.gate());
-    RegionLinks links = new RegionLinks(loop, cluster, standby.gate(), this::receiveOwn);
+    RegionLinks links =
+        new RegionLinks(
+            loop,
+            cluster,
+            standby.gate(),
+            settings.thresholds().linkPieceBytes(),
+            () -> InboxBudget.grantableBytes(budgets.inboxes()),
+            this::receive);
     PendingWork chores =
         new PendingWork(loop, () -> links.sent() + stats.count(HostStats.Event.ACTOR_LOADED));
     marks = new CommitMarkGossip(loop, network, cluster, standby.gate(), store);
@@ -376,6 +385,11 @@ public final class Host implements ShardHost {
   }
 
   @Override
+  public int newsHeldMs(int region, Peer host) {
+    return context.links().newsHeldMs(region, host);
+  }
+
+  @Override
   public Headroom headroom() {
     return strain.headroom();
   }
@@ -395,9 +409,8 @@ public final class Host implements ShardHost {
     context.servingTime().learn(servedMs);
   }
 
-  /** Takes what one of this host's shards has sent to its own region. */
-  private void receiveOwn(ShardEnvelope envelope) {
-    door.receive(_ -> false, envelope);
+  private void receive(Peer from, ShardEnvelope envelope) {
+    door.receive(from, envelope);
   }
 
   private void answer(DirectoryCheck check) {

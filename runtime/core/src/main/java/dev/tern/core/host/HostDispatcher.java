@@ -162,6 +162,10 @@ final class HostDispatcher {
         || context.cluster().topology().lost(envelope.from())) {
       return;
     }
+    if (envelope.body() instanceof ShardMessage.AboutLink it) {
+      context.links().receive(from, envelope.from(), it);
+      return;
+    }
     if (envelope.body() instanceof ShardMessage.AboutMarks marks) {
       context.marks().receive(from, envelope.from(), marks);
       return;

@@ -18,9 +18,9 @@ public final class Backoff {
     dueMs = nowMs + waitMs;
   }
 
-  /** Lengthens the wait under way. */
-  public void delay(int byMs) {
-    dueMs += byMs;
+  /** Has at least the first wait pass from now, as when more was sent. */
+  public void putOff(long nowMs) {
+    dueMs = Math.max(dueMs, nowMs + FIRST_WAIT_MS);
   }
 
   /** Makes the next repeat due at once, as when a link was down and may soon be back. */
@@ -40,14 +40,9 @@ public final class Backoff {
     host = owner != null ? owner : host;
   }
 
-  /** Whether the wait was over by then. */
-  public boolean wasDueAt(long atMs) {
-    return atMs >= dueMs;
-  }
-
   /** Whether to repeat now. If so, the next wait has begun. */
   public boolean fire(long nowMs) {
-    if (!wasDueAt(nowMs)) {
+    if (nowMs < dueMs) {
       return false;
     }
     dueMs = nowMs + waitMs;

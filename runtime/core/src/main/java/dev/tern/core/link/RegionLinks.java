@@ -3,25 +3,108 @@ package dev.tern.core.link;
 import dev.tern.core.cluster.Cluster;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Loop;
+import dev.tern.core.port.Message;
 import dev.tern.core.port.Peer;
 import dev.tern.core.standby.StandbyGate;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** One host's way to the owners of its shards in every region, its own included. */
 public final class RegionLinks {
   private final Loop loop;
   private final Cluster cluster;
   private final StandbyGate gate;
-  private final Consumer<ShardEnvelope> local;
+  private final int pieceBytes;
+  private final LongSupplier room;
+  private final BiConsumer<Peer, ShardEnvelope> receiver;
+  private final Peer self = this::sendToSelf;
+  private final PartialMessages partials;
+
+  /** A later region may listen at the addresses of an earlier one. */
+  private record Destination(int region, Peer host) {}
+
+  private final Map<Destination, HostLink> links = new HashMap<>();
+  private final List<HostLink> linksById = new ArrayList<>();
   private long sent;
 
-  /** Messages for this region go to {@code local} in a later turn, without being encoded. */
-  public RegionLinks(Loop loop, Cluster cluster, StandbyGate gate, Consumer<ShardEnvelope> local) {
+  /**
+   * @param room the bytes that this host's sequencers can take now, of backlogs
+   * @param receiver is given each message that came in pieces, and in a later turn those for this
+   *     region, which are not encoded
+   */
+  public RegionLinks(
+      Loop loop,
+      Cluster cluster,
+      StandbyGate gate,
+      int pieceBytes,
+      LongSupplier room,
+      BiConsumer<Peer, ShardEnvelope> receiver) {
     this.gate = gate;
     this.loop = loop;
     this.cluster = cluster;
-    this.local = local;
+    this.pieceBytes = pieceBytes;
+    this.room = room;
+    this.receiver = receiver;
+    this.partials = new PartialMessages(loop);
+  }
+
+  /** The link to a shard's owner in a region, or null if it has none. */
+  public @Nullable HostLink to(int region, int shard) {
+    Peer owner = region == cluster.region() ? self : cluster.owner(region, shard);
+    return owner == null || cluster.topology().lost(region)
+        ? null
+        : links.computeIfAbsent(new Destination(region, owner), this::open);
+  }
+
+  /** Wraps a message that a {@link HostLink} is about to send. */
+  public ShardEnvelope envelope(int region, int shard, CommitStamp postmark, ShardMessage body) {
+    sent++;
+    CommitStamp stamp = region == cluster.region() ? CommitStamp.NONE : postmark;
+    return new ShardEnvelope(cluster.region(), region, shard, stamp, body);
+  }
+
+  public void receive(Peer from, int region, ShardMessage.AboutLink message) {
+    switch (message) {
+      case ShardMessage.LinkProbe it -> {
+        ShardMessage echo =
+            new ShardMessage.LinkEcho(it.link(), it.mark(), Math.max(0, room.getAsLong()));
+        from.send(new ShardEnvelope(cluster.region(), region, 0, echo));
+      }
+      case ShardMessage.LinkEcho it -> {
+        if (it.link() < linksById.size()) {
+          linksById.get(it.link()).take(it);
+        }
+      }
+      case ShardMessage.Piece it -> {
+        if (partials.add(it) instanceof ShardEnvelope whole) {
+          receiver.accept(from, whole);
+        }
+      }
+    }
+  }
+
+  /** For how long news for a host of another region has been waiting for its link. */
+  public int newsHeldMs(int region, Peer host) {
+    return links.get(new Destination(region, host)) instanceof HostLink it ? it.newsHeldMs() : 0;
+  }
+
+  private HostLink open(Destination to) {
+    Consumer<ShardMessage.AboutLink> control =
+        body -> to.host().send(new ShardEnvelope(cluster.region(), to.region(), 0, body));
+    linksById.add(
+        new HostLink(loop, linksById.size(), to.host(), control, pieceBytes, to.host() == self));
+    return linksById.getLast();
+  }
+
+  private boolean sendToSelf(Message envelope) {
+    loop.execute(() -> receiver.accept(self, (ShardEnvelope) envelope));
+    return true;
   }
 
   /**
@@ -39,10 +122,7 @@ public final class RegionLinks {
     if (region != cluster.region()) {
       return sendToOwner(region, shard, postmark, body, false);
     }
-    sent++;
-    ShardEnvelope envelope = new ShardEnvelope(region, region, shard, body);
-    loop.execute(() -> local.accept(envelope));
-    return true;
+    return self.send(envelope(region, shard, postmark, body));
   }
 
   /** As {@link #send}, for a shard that in this region may be another host's. It bears no mark. */

@@ -21,10 +21,11 @@ import dev.tern.core.link.ShardMessage.FetchEstate;
 import dev.tern.core.link.ShardMessage.Forward;
 import dev.tern.core.link.ShardMessage.Handover;
 import dev.tern.core.link.ShardMessage.JournalsResolved;
+import dev.tern.core.link.ShardMessage.LinkEcho;
 import dev.tern.core.link.ShardMessage.LinkProbe;
-import dev.tern.core.link.ShardMessage.LinkProbed;
 import dev.tern.core.link.ShardMessage.Marks;
 import dev.tern.core.link.ShardMessage.Moved;
+import dev.tern.core.link.ShardMessage.Piece;
 import dev.tern.core.link.ShardMessage.Pull;
 import dev.tern.core.link.ShardMessage.Push;
 import dev.tern.core.link.ShardMessage.Received;
@@ -138,7 +139,11 @@ public record ShardEnvelope(int from, int to, int shard, CommitStamp postmark, S
               .writeVarLong(it.writtenOffS());
       case Subscribe it ->
           begin(9, it, out).writeVarLong(it.subscription()).writeVarLong(it.version());
-      case Submit it -> begin(10, it, out).writeVarLong(it.subscription()).writeBytes(it.batch());
+      case Submit it ->
+          begin(10, it, out)
+              .writeVarLong(it.subscription())
+              .writeVarLong(it.round())
+              .writeBytes(it.batch());
       case Cached it -> {
         begin(11, it, out).writeVarLong(it.subscription()).writeVarLong(it.version());
         out.writeVarLong(it.position()).writeBoolean(it.following()).writeBoolean(it.idle());
@@ -169,8 +174,8 @@ public record ShardEnvelope(int from, int to, int shard, CommitStamp postmark, S
       case ShardMessage.Unused it -> begin(52, it, out);
       case ShardMessage.LastClaim it -> it.position().write(begin(53, it, out));
       case Received it -> {
-        begin(70, it, out).writeVarLong(it.position()).writeVarLong(it.creditBytes());
-        out.writeBoolean(it.dropped()).writeVarLong(it.storeLagMs());
+        begin(70, it, out).writeVarLong(it.round()).writeVarLong(it.position());
+        out.writeByte(it.fate().ordinal()).writeVarLong(it.storeLagMs());
       }
       case Results it ->
           begin(71, it, out)
@@ -179,8 +184,14 @@ public record ShardEnvelope(int from, int to, int shard, CommitStamp postmark, S
               .writeBytes(it.page());
       case ResultsStored it ->
           begin(72, it, out).writeVarLong(it.ticket()).writeBoolean(it.declined());
-      case LinkProbe it -> begin(73, it, out).writeVarLong(it.ticket());
-      case LinkProbed it -> begin(74, it, out).writeVarLong(it.ticket());
+      case LinkProbe it -> writeMark(it.mark(), out.writeByte(73).writeVarLong(it.link()));
+      case LinkEcho it ->
+          writeMark(it.mark(), out.writeByte(74).writeVarLong(it.link()))
+              .writeVarLong(it.roomBytes());
+      case Piece it -> {
+        out.writeByte(75).writeLong(it.message()).writeVarLong(it.offset());
+        out.writeBoolean(it.last()).writeBytes(it.bytes());
+      }
       case Ahead it -> begin(14, it, out).writeList(it.verdicts(), ShardEnvelope::writePage);
     }
   }
@@ -224,7 +235,7 @@ public record ShardEnvelope(int from, int to, int shard, CommitStamp postmark, S
               in.readList(ShardEnvelope::readMoved));
       case 8 -> new Bequeathed(in.readLong(), in.readVarLong());
       case 9 -> new Subscribe(ActorId.read(in), in.readVarLong(), in.readVarLong());
-      case 10 -> new Submit(ActorId.read(in), in.readVarLong(), in.readBytes());
+      case 10 -> new Submit(ActorId.read(in), in.readVarLong(), in.readVarInt(), in.readBytes());
       case 11 ->
           new Cached(
               ActorId.read(in),
@@ -293,14 +304,15 @@ public record ShardEnvelope(int from, int to, int shard, CommitStamp postmark, S
       case 70 ->
           new Received(
               ActorId.read(in),
-              in.readVarLong(),
               in.readVarInt(),
-              in.readBoolean(),
+              in.readVarLong(),
+              in.readEnum(Received.Fate.values()),
               in.readVarLong());
       case 71 -> new Results(ActorId.read(in), in.readVarInt(), in.readVarLong(), in.readBytes());
       case 72 -> new ResultsStored(ActorId.read(in), in.readVarLong(), in.readBoolean());
-      case 73 -> new LinkProbe(ActorId.read(in), in.readVarLong());
-      case 74 -> new LinkProbed(ActorId.read(in), in.readVarLong());
+      case 73 -> new LinkProbe(in.readVarInt(), readMark(in));
+      case 74 -> new LinkEcho(in.readVarInt(), readMark(in), in.readVarLong());
+      case 75 -> new Piece(in.readLong(), in.readVarInt(), in.readBoolean(), in.readBytes());
       case 90 -> new ShardMessage.Offences(in.readBytes());
       default -> throw new Malformed("unknown kind of shard message");
     };
@@ -309,6 +321,15 @@ public record ShardEnvelope(int from, int to, int shard, CommitStamp postmark, S
   private static Output begin(int tag, ShardMessage.AboutActor message, Output out) {
     message.actor().write(out.writeByte(tag));
     return out;
+  }
+
+  private static Output writeMark(LinkWindow.Mark mark, Output out) {
+    out.writeVarLong(mark.sentBytes()).writeVarLong(mark.flyingBytes());
+    return out.writeVarLong(mark.limitBytes()).writeLong(mark.atMs());
+  }
+
+  private static LinkWindow.Mark readMark(Input in) {
+    return new LinkWindow.Mark(in.readVarLong(), in.readVarLong(), in.readVarLong(), in.readLong());
   }
 
   private static void writePage(byte[] page, Output out) {

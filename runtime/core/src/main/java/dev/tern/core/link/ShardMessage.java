@@ -24,7 +24,6 @@ public sealed interface ShardMessage {
         || this instanceof Received
         || this instanceof Unused
         || this instanceof LastClaim
-        || this instanceof LinkProbed
         || this instanceof Results;
   }
 
@@ -171,7 +170,7 @@ public sealed interface ShardMessage {
   record Subscribe(ActorId actor, long subscription, long version) implements ToSequencer {}
 
   /** A journaled batch of a region's updates. An empty one asks what has been {@link Received}. */
-  record Submit(ActorId actor, long subscription, byte[] batch) implements ToSequencer {}
+  record Submit(ActorId actor, long subscription, int round, byte[] batch) implements ToSequencer {}
 
   /**
    * Says what a copy has durably taken: a version, and its region's verdicts up to a position.
@@ -229,11 +228,21 @@ public sealed interface ShardMessage {
    */
   record LastClaim(ActorId actor, ClaimPosition position) implements AboutActor {}
 
-  /** Follows a large {@link Push}. The receiving shard answers at once, and without its copy. */
-  record LinkProbe(ActorId actor, long ticket) implements AboutActor {}
+  /** A message of a {@link HostLink} itself, whichever shard its envelope names. */
+  sealed interface AboutLink extends ShardMessage {}
 
-  /** Says that nothing which was sent before a {@link LinkProbe} is still on its way. */
-  record LinkProbed(ActorId actor, long ticket) implements AboutActor {}
+  /** Follows what a link has sent. The receiving host answers at once. */
+  record LinkProbe(int link, LinkWindow.Mark mark) implements AboutLink {}
+
+  /**
+   * Says that nothing which was sent before a {@link LinkProbe} is still on its way.
+   *
+   * @param roomBytes what the host's sequencers can take now, of backlogs
+   */
+  record LinkEcho(int link, LinkWindow.Mark mark, long roomBytes) implements AboutLink {}
+
+  /** Some bytes of an encoded {@link ShardEnvelope}. */
+  record Piece(long message, int offset, boolean last, byte[] bytes) implements AboutLink {}
 
   /** One step along an actor's confirmed order: a delta, or a snapshot if it has no base. */
   record Step(long baseVersion, byte[] bytes) {
@@ -259,19 +268,20 @@ public sealed interface ShardMessage {
   record ResultsStored(ActorId actor, long ticket, boolean declined) implements ToSequencer {}
 
   /**
-   * Says how much of a region's journal has reached the sequencer's memory. It promises nothing,
-   * and only spares the copy from sending too much, or twice.
+   * Answers a {@link Submit} that was not taken, with how much of the region's journal has reached
+   * the sequencer's memory. It promises nothing.
    *
-   * @param creditBytes for how much beyond that position room is kept, for {@link #CREDIT_LASTS_MS}
-   * @param dropped whether something beyond it came, and must be sent again
+   * @param round the submission's
    * @param storeLagMs how long the sequencer's commits take at present
    */
-  record Received(ActorId actor, long position, int creditBytes, boolean dropped, long storeLagMs)
+  record Received(ActorId actor, int round, long position, Fate fate, long storeLagMs)
       implements ToCopy {
-    public static final int CREDIT_LASTS_MS = 1500;
-
-    /** What a copy may send without any credit. */
-    public static final int FREE_BYTES = 512 << 10;
+    /** Why the batch was not taken. */
+    public enum Fate {
+      KNOWN,
+      BEHIND_A_GAP,
+      NO_ROOM
+    }
   }
 
   /**
@@ -296,8 +306,22 @@ public sealed interface ShardMessage {
       long storeLagMs,
       List<ConfirmedKey> keys)
       implements ToCopy {
-    /** The longest that a copy puts off saving a heavy push. */
-    public static final int HEAVY_SAVED_WITHIN_MS = 600;
+    /** The same news by other means. It is heavy if this one is, too. */
+    public Push with(
+        List<Step> by, List<byte[]> pages, List<ConfirmedKey> newKeys, boolean isHeavy) {
+      return new Push(
+          actor,
+          sequencer,
+          subscription,
+          version,
+          checksum,
+          by,
+          position,
+          pages,
+          heavy || isHeavy,
+          storeLagMs,
+          newKeys);
+    }
 
     public static int checksum(byte[] state) {
       CRC32C checksum = new CRC32C();

@@ -17,7 +17,6 @@ import dev.tern.core.link.ShardMessage.Bequest;
 import dev.tern.core.link.ShardMessage.Moved;
 import dev.tern.core.link.ShardMessage.Release;
 import dev.tern.core.schema.Catalog;
-import dev.tern.core.sequencer.Sequencer;
 import dev.tern.core.shard.CallAttempt;
 import dev.tern.core.shard.HostStats;
 import dev.tern.core.shard.PendingWork;
@@ -126,15 +125,6 @@ public final class Ownership {
     switch (message) {
       case ShardMessage.Returned it -> forwarding.returned(it);
       case ShardMessage.Redirect it -> forwarding.redirected(it);
-      case ShardMessage.LinkProbe it ->
-          shard.send(from, new ShardMessage.LinkProbed(it.actor(), it.ticket()));
-      case ShardMessage.LinkProbed it -> {
-        if (homes.active(it.actor()) instanceof OwnershipRecord home
-            && home.loaded()
-            && home.sequencer() instanceof Sequencer sequencer) {
-          home.submit(() -> sequencer.feed().probed(from, it.ticket()));
-        }
-      }
       case ShardMessage.Pull it when lacks(it.actor()) -> {}
       case ShardMessage.Locate it ->
           visitFor(from, it.actor(), home -> transfers.locate(home, from));
@@ -167,6 +157,7 @@ public final class Ownership {
       }
       case ShardMessage.Watching _,
           ShardMessage.AboutMarks _,
+          ShardMessage.AboutLink _,
           ShardMessage.Offences _,
           ShardMessage.Forward _,
           ShardMessage.Relay _,

@@ -451,7 +451,7 @@ final class BatchOrderer {
     if (done.endedEarly() && seat.live().stop() == null) {
       head = head.through(done.latestPosition());
       FairBatchScheduler.putBack(from, done.batch.after(done.latestPosition()));
-      room.split(from, done.batch, head, from.inbox.element());
+      room.split(done.batch, head, from.inbox.element());
     }
     keep(done, head);
     if (takeBackIfStopped(done)) {
@@ -501,8 +501,7 @@ final class BatchOrderer {
     standsStill |= taken.hasEffects();
     batchesToCheck = 0;
     roomWait.saved();
-    ordered.forEach(each -> room.release(each.from(), each.batch()));
-    feed.followers().forEach(room::renew);
+    ordered.forEach(each -> room.release(each.batch()));
     clearOrdered();
     sharedKeys.checkpoint();
     verdicts.checkpoint(standsStill);

@@ -3,21 +3,16 @@ package dev.tern.core.sequencer;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.Check;
-import dev.tern.core.link.Backoff;
 import dev.tern.core.link.ShardMessage.Push;
 import dev.tern.core.shard.WriteWindow;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What a sequencer knows of one region's copy. The position and the subscription are durable. */
 final class CopyProgress {
   static final long UNKNOWN = -1;
-
-  /** A heavy push takes a while to leave, and the copy is in no hurry to save it. */
-  private static final int HEAVY_PATIENCE_MS = Push.HEAVY_SAVED_WITHIN_MS + 300;
 
   /** A region that has yet to take this much of its verdicts gets no more. */
   private static final int MAX_HELD_BYTES = 24 << 20;
@@ -31,8 +26,6 @@ final class CopyProgress {
   private static final int MAX_UNSAVED_OWED_BYTES = 24 << 20;
 
   private static final int MAX_UNSAVED_RUNS = 8192;
-
-  private static final int NEWS_HELD_MS = 300;
 
   final int region;
 
@@ -48,7 +41,11 @@ final class CopyProgress {
   final ArrayDeque<UpdateBatch> inbox = new ArrayDeque<>(2);
 
   long received;
-  final InboxBudget.Account room = new InboxBudget.Account();
+
+  /** When it was last told where to go on from, and in answer to which round. */
+  long redirectedAtMs = Long.MIN_VALUE;
+
+  int redirectedRound;
 
   /** Decides whose batch is next; see {@link FairBatchScheduler}. */
   long servedUpdates;
@@ -89,28 +86,17 @@ final class CopyProgress {
   /** Whether the next push must bring all that is untaken, and not just what is new. */
   boolean catchingUp;
 
-  /** Whether the last push was heavy, so that its acknowledgement may be slow to come. */
+  /** Whether a push is due even with no news, for the copy to acknowledge or to find a gap by. */
+  boolean asking;
+
+  /** Whether the last push was heavy. */
   boolean heavy;
 
-  /** Whether its last acknowledgement said that it is idle. */
-  boolean idle;
-
-  /** The version of the last push that has left. */
-  long sentVersion = UNKNOWN;
-
-  /** Confirmed news that waits for an idle copy's acknowledgement, and until when at most. */
-  private @Nullable Push heldNews;
-
-  long heldUntilMs = Long.MAX_VALUE;
+  /** Null until it has been pushed anything. */
+  @Nullable PushQueue pushes;
 
   /** The answer to its last glance, if that waits for the header to be saved. */
   @Nullable Runnable afterSave;
-
-  final Backoff retry = new Backoff();
-  final PushWindow window = new PushWindow();
-
-  /** The pages of the saves since the window shut, or null if no push waits for it. */
-  @Nullable List<VerdictPage> withheld;
 
   CopyProgress(int region, long version) {
     this.region = region;
@@ -163,57 +149,17 @@ final class CopyProgress {
     return heldBytes() > MAX_HELD_BYTES || owedBytes() > MAX_OWED_BYTES;
   }
 
-  /** Gives the copy its full time to answer. */
-  void awaitFrom(long nowMs) {
-    retry.restart(nowMs + (heavy ? HEAVY_PATIENCE_MS : 0));
-  }
-
-  /** Whether news with no verdicts waits, to go with whatever else comes in this round trip. */
-  boolean holdsNews() {
-    return idle && cachedVersion < sentVersion;
-  }
-
-  void hold(Push confirmed, long nowMs) {
-    long untilMs = Math.min(heldUntilMs, nowMs + NEWS_HELD_MS);
-    heldNews = withHeldNews(confirmed);
-    heldUntilMs = untilMs;
-  }
-
-  @Nullable Push takeHeldNews() {
-    Push held = heldNews;
-    heldNews = null;
-    heldUntilMs = Long.MAX_VALUE;
-    return held;
-  }
-
-  /** The push that follows the held news, with the steps of that if it needs them. */
-  Push withHeldNews(Push next) {
-    if (!(takeHeldNews() instanceof Push held)
-        || (!next.steps().isEmpty() && next.steps().getFirst().baseVersion() != held.version())) {
-      return next;
-    }
-    return new Push(
-        next.actor(),
-        next.sequencer(),
-        next.subscription(),
-        next.version(),
-        next.checksum(),
-        Stream.concat(held.steps().stream(), next.steps().stream()).toList(),
-        next.position(),
-        next.verdicts(),
-        next.heavy(),
-        next.storeLagMs(),
-        Stream.concat(held.keys().stream(), next.keys().stream()).toList());
-  }
-
-  /** Notes a push that is about to leave. */
-  void pushing(long version, boolean heavyPush) {
-    if (heavyPush && (catchingUp || !heavy)) {
-      retry.delay(HEAVY_PATIENCE_MS);
-    }
-    heavy = heavyPush;
-    baseVersion = version;
+  void pushed(Push push) {
+    heavy = push.heavy();
+    baseVersion = push.version();
     catchingUp = false;
+    asking = false;
+  }
+
+  /** Has the next push bring all that the copy lacks, if it has this version. */
+  void catchUpFrom(long version) {
+    baseVersion = version;
+    catchingUp = true;
   }
 
   boolean saveIsDue() {

@@ -8,23 +8,16 @@ import dev.tern.core.activation.SavePacer;
 import dev.tern.core.activation.WakeConditions;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.link.ConfirmedKey;
-import dev.tern.core.link.ShardMessage;
 import dev.tern.core.link.ShardMessage.Ahead;
 import dev.tern.core.link.ShardMessage.Cached;
-import dev.tern.core.link.ShardMessage.LinkProbe;
 import dev.tern.core.link.ShardMessage.Push;
-import dev.tern.core.link.ShardMessage.Step;
 import dev.tern.core.link.ShardMessage.Subscribe;
-import dev.tern.core.port.Loop;
-import dev.tern.core.shard.HostStats;
+import dev.tern.core.shard.LinkFlow;
 import dev.tern.core.shard.PendingWork;
-import dev.tern.core.shard.SendPacer;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.StoreKeys;
-import dev.tern.core.state.LiveState;
 import dev.tern.core.state.StoredState;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -33,13 +26,6 @@ import org.jspecify.annotations.Nullable;
  * them.
  */
 public final class CopyReplicator {
-
-  /** A push is heavy if it has more verdicts than this, or more bytes than the next. */
-  private static final int LIGHT_VERDICTS = 64;
-
-  private static final int LIGHT_BYTES = 64 << 10;
-
-  private static final int SENT_BYTES_A_MS = 64 << 10;
 
   /** Time for a push, and for its first repeat. */
   private static final int STUCK_AFTER_MS = 3000;
@@ -52,9 +38,8 @@ public final class CopyReplicator {
   private final Sequencer.Seat seat;
   private final SavePacer pace;
   private final List<CopyProgress> followers = new ArrayList<>(4);
-  private final RecentDeltas tail = new RecentDeltas();
   private final RecentKeys keys;
-  private final SendPacer conveyor;
+  private final PushWriter writer;
   private boolean headerChanged;
 
   /** Whether the outbox holds the mark that makes the shard's next owner resume this feed. */
@@ -66,7 +51,7 @@ public final class CopyReplicator {
     this.keys = new RecentKeys(shard, activation, seat, pace::request);
     this.seat = seat;
     this.pace = pace;
-    this.conveyor = new SendPacer(shard, SENT_BYTES_A_MS);
+    this.writer = new PushWriter(shard, id, seat, keys);
   }
 
   public void readHeader(Input in) {
@@ -107,9 +92,7 @@ public final class CopyReplicator {
     mark();
     for (CopyProgress follower : followers) {
       follower.cachedVersion = CopyProgress.UNKNOWN;
-      follower.baseVersion = CopyProgress.UNKNOWN;
-      follower.catchingUp = true;
-      follower.awaitFrom(shard.host().loop().millis());
+      follower.catchUpFrom(CopyProgress.UNKNOWN);
     }
     pace.request();
   }
@@ -126,16 +109,12 @@ public final class CopyReplicator {
             .anyMatch(it -> !it.behind(seat.savedVersion()));
   }
 
-  /** Pushes again to each copy that has been silent for too long. */
+  /** Sends on, and asks each copy that has been silent for too long. */
   public void pursue(long nowMs) {
     Topology topology = shard.host().cluster().topology();
     for (CopyProgress follower : followers) {
       if (!follower.behind(seat.savedVersion())) {
         continue;
-      }
-      if (nowMs >= follower.heldUntilMs) {
-        follower.idle = false;
-        releaseNews(follower);
       }
       if (topology.gone(follower.region)) {
         headerChanged |= follower.following;
@@ -144,34 +123,48 @@ public final class CopyReplicator {
         if (!topology.is(follower.region, Topology.Standing.RECOVERING) && !shard.batchFull()) {
           take(follower, follower.position);
         }
-      } else if (follower.window.isShut(nowMs)) {
-        follower.awaitFrom(nowMs);
-        if (shard.reaches(follower.region) && follower.window.probeIsDue(nowMs)) {
-          LinkProbe again = new LinkProbe(id, follower.window.lastTicket());
-          // After a cut the standby is far behind, and the news would wait for it a second time.
-          boolean atOnce = !follower.window.anyAtGate();
-          conveyor.add(0, () -> shard.send(follower.region, again, atOnce));
-        }
-      } else if (!shard.reaches(follower.region)) {
-        follower.retry.expedite();
-      } else if (follower.withheld != null) {
-        follower.awaitFrom(nowMs);
-        pace.request();
-      } else if (follower.retry.fire(nowMs)) {
-        follower.baseVersion = follower.cachedVersion;
-        follower.catchingUp = true;
-        pace.request();
+      } else {
+        pursue(follower, nowMs);
       }
     }
     unmarkIfDone();
+  }
+
+  private void pursue(CopyProgress follower, long nowMs) {
+    PushQueue queue = queueOf(follower);
+    queue.wake();
+    if (!shard.reaches(follower.region)) {
+      return;
+    }
+    if (queue.isEmpty() && queue.isOverdue(nowMs) && !follower.catchingUp) {
+      follower.asking = true;
+      if (writer.unacknowledgedBytes(follower) <= LinkFlow.REPEATED_BYTES) {
+        follower.catchUpFrom(follower.cachedVersion);
+      }
+    }
+    if (follower.catchingUp || follower.asking) {
+      pace.request();
+    }
+  }
+
+  /** What is queued or sent counts as lost, if the way to the copy has been interrupted. */
+  private PushQueue queueOf(CopyProgress follower) {
+    if (follower.pushes == null) {
+      follower.pushes = new PushQueue(shard, id);
+    }
+    if (follower.pushes.resumeTowards(follower.region)) {
+      follower.pushes.clear();
+      follower.catchUpFrom(follower.cachedVersion);
+    }
+    return follower.pushes;
   }
 
   /** How long {@link #pursue} can wait. News that is held later is due after the longest pause. */
   public long pauseMs(long nowMs) {
     long untilMs = nowMs + PendingWork.LONGEST_PAUSE_MS;
     for (CopyProgress follower : followers) {
-      boolean awaitsRoom = follower.withheld != null || follower.window.isShut(nowMs);
-      untilMs = Math.min(untilMs, awaitsRoom ? nowMs : follower.heldUntilMs);
+      untilMs =
+          Math.min(untilMs, follower.pushes == null ? untilMs : follower.pushes.heldUntilMs());
     }
     return untilMs - nowMs;
   }
@@ -187,16 +180,16 @@ public final class CopyReplicator {
       return null;
     }
     if (behind.stream().anyMatch(it -> shard.reaches(it.region))) {
-      return waitedMs > STUCK_AFTER_MS ? new WakeConditions(0, nowMs + DORMANT_MS, 0) : null;
+      // One that gave up its place at a link whenever that took long might never get through.
+      boolean queued =
+          behind.stream().anyMatch(it -> it.pushes != null && it.pushes.waitsForLink());
+      return !queued && waitedMs > STUCK_AFTER_MS
+          ? new WakeConditions(0, nowMs + DORMANT_MS, 0)
+          : null;
     }
     return behind.size() == 1
         ? new WakeConditions(behind.getFirst().region, nowMs, 0)
         : new WakeConditions(0, nowMs + DORMANT_MS, 0);
-  }
-
-  /** Takes a region's answer to a {@link LinkProbe}. */
-  public void probed(int region, long ticket) {
-    follower(region).window.probed(ticket, shard.host().loop().millis());
   }
 
   /** The verdicts that must go with a handover. */
@@ -254,9 +247,12 @@ public final class CopyReplicator {
   void subscribe(CopyProgress follower, Subscribe message) {
     enrol(follower, message.subscription());
     follower.cachedVersion = Math.min(follower.cachedVersion, message.version());
-    follower.baseVersion = message.version();
-    follower.awaitFrom(shard.host().loop().millis());
-    follower.catchingUp = true;
+    // A copy asks again and again while a large state is on its way to it.
+    if (queueOf(follower).isCatchingUp()) {
+      follower.asking = true;
+    } else {
+      follower.catchUpFrom(message.version());
+    }
     pace.request();
   }
 
@@ -268,7 +264,6 @@ public final class CopyReplicator {
     CopyProgress follower = follower(region);
     if (!follower.following) {
       enrol(follower, subscription);
-      follower.awaitFrom(shard.host().loop().millis());
       pace.request();
     }
     if (!mayShow(follower)) {
@@ -299,8 +294,7 @@ public final class CopyReplicator {
   void skipTo(CopyProgress follower, long position) {
     follower.position = position;
     follower.received = position;
-    follower.baseVersion = CopyProgress.UNKNOWN;
-    follower.catchingUp = true;
+    follower.catchUpFrom(CopyProgress.UNKNOWN);
     headerChanged = true;
     pace.request();
   }
@@ -315,13 +309,14 @@ public final class CopyReplicator {
     }
     long untakenBefore = follower.untakenBytes;
     take(follower, message.position());
-    if (message.version() > follower.cachedVersion || follower.untakenBytes < untakenBefore) {
-      follower.cachedVersion = Math.max(follower.cachedVersion, message.version());
-      follower.awaitFrom(shard.host().loop().millis());
-    }
-    follower.idle = message.idle();
-    if (!follower.holdsNews()) {
-      releaseNews(follower);
+    boolean progress =
+        message.version() > follower.cachedVersion || follower.untakenBytes < untakenBefore;
+    follower.cachedVersion = Math.max(follower.cachedVersion, message.version());
+    if (follower.pushes instanceof PushQueue queue) {
+      if (progress) {
+        queue.answered();
+      }
+      queue.acknowledged(follower.cachedVersion, message.idle());
     }
     if (!message.following()
         && follower.following
@@ -333,20 +328,9 @@ public final class CopyReplicator {
     unmarkIfDone();
   }
 
-  /** A copy that owed nothing until now has its full time to answer the coming push. */
-  void restartWaits() {
-    for (CopyProgress follower : followers) {
-      if (!marked || !follower.behind(seat.savedVersion())) {
-        follower.awaitFrom(shard.host().loop().millis());
-      }
-    }
-  }
-
   /** Says that the header and state are in the open batch. */
   void saved(long versionBefore, byte @Nullable [] change) {
-    if (seat.savedVersion() != versionBefore) {
-      tail.add(versionBefore, change, seat.savedState().length);
-    }
+    writer.saved(versionBefore, change);
     headerChanged = false;
   }
 
@@ -388,7 +372,7 @@ public final class CopyReplicator {
       if (follower.received > follower.position
           && follower.position + 1 < follower.awaitsBuildAt
           && shard.reaches(follower.region)) {
-        send(follower, new Ahead(id, List.of()), 0);
+        shard.afterCommit(() -> shard.send(follower.region, new Ahead(id, List.of())));
       }
     }
   }
@@ -404,150 +388,22 @@ public final class CopyReplicator {
 
   private void push(CopyProgress follower, int checksum) {
 
-    long version = seat.savedVersion();
     List<VerdictPage> fresh = follower.unpushed;
     follower.unpushed = List.of();
-    if (follower.withheld != null) {
-      follower.withheld.addAll(fresh);
-      fresh = follower.withheld;
-      follower.withheld = null;
-    }
-    boolean news = follower.catchingUp || !fresh.isEmpty() || follower.baseVersion != version;
-    if (!news || (!follower.following && follower.untaken.isEmpty())) {
+    boolean due =
+        follower.catchingUp
+            || follower.asking
+            || !fresh.isEmpty()
+            || follower.baseVersion != seat.savedVersion();
+    if (!due || (!follower.following && follower.untaken.isEmpty())) {
       return;
     }
-    if (follower.behind(version) && follower.window.isShut(shard.host().loop().millis())) {
-      follower.withheld = new ArrayList<>(fresh);
-      return;
-    }
-    if (!shard.reaches(follower.region) || !keys.knownAfter(follower.cachedVersion)) {
+    PushQueue queue = queueOf(follower);
+    if (shard.reaches(follower.region) && keys.knownAfter(follower.cachedVersion)) {
+      writer.push(follower, queue, fresh, checksum);
+    } else {
       follower.catchingUp = true;
-      return;
     }
-    Collection<VerdictPage> pages = follower.catchingUp ? follower.untaken : fresh;
-    List<Step> steps = follower.baseVersion == version ? List.of() : stepsSince(follower);
-    // A copy takes a snapshot even if it has missed the push before.
-    boolean followsOn =
-        !follower.catchingUp && (steps.isEmpty() || steps.getFirst().baseVersion() != Step.NO_BASE);
-    List<ConfirmedKey> newKeys =
-        keys.after(followsOn ? follower.baseVersion : follower.cachedVersion, follower.region);
-    long verdicts = 0;
-    int stepBytes = ConfirmedKey.BYTES * newKeys.size();
-    List<byte[]> lastPages = new ArrayList<>(1);
-    int lastBytes = 0;
-    for (VerdictPage page : pages) {
-      if (lastBytes >= shard.host().thresholds().pushBytes()) {
-        send(follower, new Ahead(id, lastPages), lastBytes);
-        lastPages = new ArrayList<>(2);
-        lastBytes = 0;
-      }
-      lastPages.add(page.bytes());
-      lastBytes += page.bytes().length;
-      verdicts += page.count();
-    }
-    for (Step step : steps) {
-      stepBytes += step.bytes().length;
-    }
-    boolean heavy = verdicts > LIGHT_VERDICTS || stepBytes > LIGHT_BYTES;
-    shard.host().stats().add(HostStats.Event.PUSH_HEAVY, heavy ? 1 : 0);
-    Push push =
-        new Push(
-            id,
-            seat.location(),
-            follower.subscription,
-            version,
-            checksum,
-            steps,
-            follower.position,
-            lastPages,
-            heavy,
-            shard.exit().lagMs(),
-            newKeys);
-    boolean taken =
-        !heavy
-            && verdicts <= shard.host().thresholds().updatesAtOnce()
-            && isInStepHere(follower)
-            && shard.offer(push);
-    long repeatedBytes =
-        follower.catchingUp ? pages.stream().mapToLong(it -> it.bytes().length).sum() : 0;
-    boolean mayWait = !heavy && verdicts == 0 && !follower.catchingUp;
-    follower.pushing(version, heavy);
-    if (taken) {
-      shard.host().stats().add(HostStats.Event.PUSH_TAKEN_AT_ONCE);
-      follower.cachedVersion = version;
-      follower.unwritten.forEach(_ -> follower.takeFirst());
-      follower.unwritten.clear();
-    } else {
-      int bytes = lastBytes + stepBytes;
-      shard.afterCommit(() -> confirmed(follower, push, bytes, mayWait));
-      probeIfLarge(follower, stepBytes + repeatedBytes);
-    }
-  }
-
-  private void probeIfLarge(CopyProgress follower, long pushedBytes) {
-    if (pushedBytes > LIGHT_BYTES && follower.region != shard.host().cluster().region()) {
-      long ticket = shard.nextTicket();
-      Loop loop = shard.host().loop();
-      shard.afterCommit(
-          () -> {
-            PushWindow.Sent sent = follower.window.sent(ticket, pushedBytes, loop.millis());
-            Runnable left = () -> sent.leftGate(loop.millis());
-            shard.host().standby().gate().whenSafe(left, left);
-          });
-      send(follower, new LinkProbe(id, ticket), 0);
-    }
-  }
-
-  /** News is held only once it is confirmed, so that it can leave without the store. */
-  private void confirmed(CopyProgress follower, Push push, int bytes, boolean mayWait) {
-    if (mayWait && follower.holdsNews() && !shard.lease().ending()) {
-      shard.host().stats().add(HostStats.Event.PUSH_HELD);
-      follower.hold(push, shard.host().loop().millis());
-    } else {
-      follower.sentVersion = push.version();
-      sendConfirmed(follower, follower.withHeldNews(push), bytes);
-    }
-  }
-
-  private void releaseNews(CopyProgress follower) {
-    if (follower.takeHeldNews() instanceof Push held) {
-      confirmed(follower, held, 0, false);
-    }
-  }
-
-  /** Whether it is this region's copy, and has taken all but the save that has just been made. */
-  private boolean isInStepHere(CopyProgress follower) {
-    return follower.region == shard.host().cluster().region()
-        && !follower.catchingUp
-        && follower.cachedVersion == follower.baseVersion
-        && follower.untaken.size() == follower.unwritten.size()
-        && !LiveState.isDeleted(seat.savedState());
-  }
-
-  private void send(CopyProgress follower, ShardMessage message, int bytes) {
-    shard.afterCommit(() -> sendConfirmed(follower, message, bytes));
-  }
-
-  private void sendConfirmed(CopyProgress follower, ShardMessage message, int bytes) {
-    if (follower.region == shard.host().cluster().region()) {
-      shard.send(follower.region, message);
-    } else {
-      conveyor.add(bytes, () -> shard.send(follower.region, message));
-    }
-  }
-
-  private List<Step> stepsSince(CopyProgress follower) {
-    List<Step> steps = tail.since(follower.baseVersion);
-    if (follower.catchingUp) {
-      shard
-          .host()
-          .stats()
-          .add(
-              steps.isEmpty()
-                  ? HostStats.Event.PUSH_FROM_SNAPSHOT
-                  : HostStats.Event.PUSH_FROM_TAIL);
-    }
-    return steps.isEmpty() ? List.of(new Step(Step.NO_BASE, seat.savedState())) : steps;
   }
 
   private void take(CopyProgress follower, long position) {

@@ -141,7 +141,7 @@ public final class Sequencer {
         if (admit(follower, it)) {
           orderer.scheduleSlice();
         } else {
-          room.redirect(follower, UpdateBatch.of(it.batch()));
+          room.redirect(follower, it);
         }
       }
       case Cached it -> {
@@ -278,7 +278,6 @@ public final class Sequencer {
     if (admitted) {
       feed.enrol(follower, message.subscription());
       orderer.heardFrom(follower.region);
-      room.acknowledge(follower);
     }
     return admitted;
   }
@@ -345,7 +344,6 @@ public final class Sequencer {
 
   /** Saves the checkpoint, and holds at the gate a push for each copy that lacks something. */
   private void publish() {
-    feed.restartWaits();
     StateCheckpoint checkpoint = pending;
     pending = null;
     int writtenBytes = 0;

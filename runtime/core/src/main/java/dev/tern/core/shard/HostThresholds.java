@@ -58,6 +58,11 @@ public record HostThresholds(
     return verdictPageBytes < DEFAULTS.verdictPageBytes ? Long.MIN_VALUE : 2000;
   }
 
+  /** A link takes about so much from each actor in turn, and cuts much larger messages to it. */
+  public int linkPieceBytes() {
+    return Math.max(pushBytes, 128);
+  }
+
   public HostThresholds withOffloadedUpdates(int updates) {
     return new HostThresholds(commitBytes, verdictPageBytes, pushBytes, updates, stagedPieceBytes);
   }

@@ -16,6 +16,7 @@ import dev.tern.core.standby.StandbyGate;
 import dev.tern.core.store.LogVector;
 import java.util.Arrays;
 import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which of a shard's messages and answers wait at the {@link StandbyGate}, and for what.
@@ -153,6 +154,22 @@ public final class ShardExit {
     return (restsOnNothing && mayLeaveAtOnce())
         ? sendAtOnce(region, stampAtOnce(), message)
         : shard.host().links().send(region, shard.number(), shard.witnesses().postmark(), message);
+  }
+
+  /**
+   * Runs an output once a message that was made now could leave for a region, or never if the gate
+   * drops it.
+   *
+   * @param orderOf the actor whose order the message would tell, if any
+   */
+  void whenMayLeave(int region, @Nullable ActorId orderOf, Runnable output) {
+    if (orderOf != null && standby.orderMustSurvive(orderOf)) {
+      gate.whenSurvives(gate.seen(), 0, output);
+    } else if (region == shard.host().cluster().region()) {
+      output.run();
+    } else {
+      gate.whenSafe(output, () -> {});
+    }
   }
 
   /** Whether a message that rests on no commit is to leave without naming this epoch. */

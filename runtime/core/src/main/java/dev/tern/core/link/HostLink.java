@@ -1,0 +1,272 @@
+package dev.tern.core.link;
+
+import dev.tern.api.spi.Output;
+import dev.tern.core.link.ShardMessage.LinkEcho;
+import dev.tern.core.link.ShardMessage.LinkProbe;
+import dev.tern.core.link.ShardMessage.Piece;
+import dev.tern.core.port.Loop;
+import dev.tern.core.port.Peer;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries the journals and pushes of all this host's actors to one other host. It takes a piece
+ * from each in turn, while its {@link LinkWindow} has room. Every other message passes between the
+ * pieces. It repeats nothing. See journal/link-flow.md.
+ */
+public final class HostLink {
+  /** One actor's messages. The link may ask for them in any turn of the loop. */
+  public interface Source {
+    /** Whether this is still its way. */
+    boolean uses(HostLink link);
+
+    /** About the size of the next message, or 0 if none can leave. It then comes back by itself. */
+    int nextBytes();
+
+    ShardEnvelope take();
+
+    /** When its oldest news for a copy was made, or {@link Long#MAX_VALUE} if it has none. */
+    long newsSinceMs();
+  }
+
+  /** Longer than most round trips. A probe or its echo may have been lost. */
+  private static final int PROBE_AGAIN_MS = 250;
+
+  /** After so much the link pauses for a millisecond, so that both loops get to their calls. */
+  private static final int BURST_BYTES = 256 << 10;
+
+  private static final int ENVELOPE_BYTES = 48;
+
+  /** A message that is leaving piece by piece. */
+  private static final class Large {
+    final Source source;
+    final long newsSinceMs;
+    final long id;
+    final Output bytes;
+    int sentBytes;
+
+    Large(Source source, int bytes, long id) {
+      this.source = source;
+      this.newsSinceMs = source.newsSinceMs();
+      this.id = id;
+      this.bytes = new Output(bytes + ENVELOPE_BYTES);
+      source.take().write(this.bytes);
+    }
+  }
+
+  private final Loop loop;
+  private final int id;
+  private final Peer peer;
+  private final Consumer<ShardMessage.AboutLink> control;
+  private final int pieceBytes;
+  private final int wholeBytes;
+  private final LinkWindow window;
+  private final SequencedSet<Source> ready = new LinkedHashSet<>();
+
+  /** One message at a time is in pieces, so that neither end holds many in part. */
+  private final SequencedSet<Source> readyWithLarge = new LinkedHashSet<>();
+
+  private @Nullable Large large;
+  private boolean largeIsNext;
+
+  /** Those whose news a heartbeat may have overtaken. */
+  private final Set<Source> late = new LinkedHashSet<>();
+
+  private long roomBytes = 1 << 20;
+  private long unprobedBytes;
+  private long probedAtMs = Long.MIN_VALUE / 2;
+  private long burstBytes;
+  private boolean pulling;
+  private boolean timerSet;
+
+  /**
+   * @param control sends the link's own messages to the peer
+   * @param local whether the peer is this host, which takes every message whole
+   */
+  HostLink(
+      Loop loop,
+      int id,
+      Peer peer,
+      Consumer<ShardMessage.AboutLink> control,
+      int pieceBytes,
+      boolean local) {
+    this.loop = loop;
+    this.id = id;
+    this.peer = peer;
+    this.control = control;
+    this.pieceBytes = pieceBytes;
+    this.wholeBytes = local ? Integer.MAX_VALUE : 2 * pieceBytes;
+    this.window = new LinkWindow(pieceBytes);
+  }
+
+  /** Gives a source its turns, until it has nothing more. The first may be within this call. */
+  public void offer(Source source) {
+    if (!readyWithLarge.contains(source) && source.nextBytes() > 0) {
+      ready.add(source);
+      pull();
+      if (carries(source)) {
+        noteLate(source);
+      }
+    }
+  }
+
+  /** Whether a source waits for its turn, or for the last piece of a message to leave. */
+  public boolean carries(Source source) {
+    return ready.contains(source) || readyWithLarge.contains(source) || isCutting(source);
+  }
+
+  public boolean isCutting(Source source) {
+    return large != null && large.source == source;
+  }
+
+  /** Has heartbeats tell the age of a source's news, until it has none. */
+  public void noteLate(Source source) {
+    late.add(source);
+    setTimer();
+  }
+
+  /** For how long news has been waiting to leave. */
+  int newsHeldMs() {
+    long nowMs = loop.millis();
+    long sinceMs = large == null ? nowMs : Math.min(nowMs, large.newsSinceMs);
+    for (Source source : late) {
+      sinceMs = Math.min(sinceMs, source.newsSinceMs());
+    }
+    return Math.clamp(nowMs - sinceMs, 0, Integer.MAX_VALUE);
+  }
+
+  /** What the peer has last said that its sequencers can take. */
+  public long roomBytes() {
+    return roomBytes;
+  }
+
+  public long flyingBytes() {
+    return window.flyingBytes();
+  }
+
+  /** Asks for the {@link #roomBytes}, unless that has just been done. */
+  public void askForRoom() {
+    if (loop.millis() - probedAtMs >= PROBE_AGAIN_MS / 2) {
+      probe(false);
+    }
+  }
+
+  void take(LinkEcho echo) {
+    roomBytes = echo.roomBytes();
+    window.passed(echo.mark(), loop.millis());
+    pull();
+  }
+
+  private void pull() {
+    if (pulling) {
+      return;
+    }
+    pulling = true;
+    try {
+      while (hasWork() && !window.isFull() && burstBytes < BURST_BYTES) {
+        largeIsNext = ready.isEmpty() || !largeIsNext;
+        if (largeIsNext) {
+          sendPiece();
+        } else {
+          serve(ready.removeFirst());
+        }
+      }
+    } finally {
+      pulling = false;
+    }
+    setTimer();
+  }
+
+  private void setTimer() {
+    if (!timerSet && (hasWork() || !late.isEmpty())) {
+      timerSet = true;
+      loop.scheduleMs(PROBE_AGAIN_MS, this::timerFired);
+    }
+  }
+
+  private boolean hasWork() {
+    return large != null || !ready.isEmpty() || !readyWithLarge.isEmpty();
+  }
+
+  private void serve(Source source) {
+    for (int turnBytes = 0; source.uses(this); ) {
+      int bytes = source.nextBytes();
+      if (bytes == 0) {
+        return;
+      }
+      // What follows a large message must not overtake it.
+      if (bytes > wholeBytes || isCutting(source)) {
+        readyWithLarge.add(source);
+        return;
+      }
+      if (turnBytes >= pieceBytes || window.isFull()) {
+        ready.add(source);
+        return;
+      }
+      peer.send(source.take());
+      turnBytes += sent(bytes);
+    }
+  }
+
+  private void sendPiece() {
+    if (large == null && !readyWithLarge.isEmpty()) {
+      Source next = readyWithLarge.removeFirst();
+      int bytes = next.uses(this) ? next.nextBytes() : 0;
+      large = bytes == 0 ? null : new Large(next, bytes, loop.random().nextLong());
+    }
+    if (!(large instanceof Large it)) {
+      return;
+    }
+    int from = it.sentBytes;
+    it.sentBytes = Math.min(from + pieceBytes, it.bytes.size());
+    byte[] piece = Arrays.copyOfRange(it.bytes.array(), from, it.sentBytes);
+    control.accept(new Piece(it.id, from, it.sentBytes == it.bytes.size(), piece));
+    sent(piece.length);
+    if (it.sentBytes == it.bytes.size() || !it.source.uses(this)) {
+      large = null;
+      readyWithLarge.remove(it.source);
+      ready.add(it.source);
+    }
+  }
+
+  private int sent(int messageBytes) {
+    int bytes = messageBytes + ENVELOPE_BYTES;
+    window.sent(bytes);
+    unprobedBytes += bytes;
+    burstBytes += bytes;
+    if (burstBytes >= BURST_BYTES && burstBytes - bytes < BURST_BYTES) {
+      loop.scheduleMs(1, this::endPause);
+    }
+    if (unprobedBytes >= Math.max(pieceBytes / 4, window.limitBytes() / 8)) {
+      probe(true);
+    }
+    return bytes;
+  }
+
+  private void endPause() {
+    burstBytes = 0;
+    pull();
+  }
+
+  private void probe(boolean timed) {
+    unprobedBytes = 0;
+    probedAtMs = loop.millis();
+    control.accept(new LinkProbe(id, window.mark(probedAtMs, timed)));
+  }
+
+  private void timerFired() {
+    timerSet = false;
+    late.removeIf(it -> it.newsSinceMs() == Long.MAX_VALUE || !it.uses(this));
+    if (window.isFull() && loop.millis() - probedAtMs >= PROBE_AGAIN_MS) {
+      ready.removeIf(it -> !it.uses(this));
+      readyWithLarge.removeIf(it -> !it.uses(this));
+      large = large != null && large.source.uses(this) ? large : null;
+      probe(false);
+    }
+    pull();
+  }
+}
