@@ -174,6 +174,11 @@ final class Journal {
     return totalBytes;
   }
 
+  /** The time from the oldest batch to the newest. */
+  long grewForMs() {
+    return oldest == null || newest == null ? 0 : newest.closedAtMs - oldest.closedAtMs;
+  }
+
   /** The size of the unresolved batches before one. */
   long bytesBefore(Entry entry) {
     return oldest == null ? 0 : entry.offsetBytes - oldest.offsetBytes;

@@ -36,6 +36,7 @@ final class JournalSender extends LinkFlow {
 
   private final Journal journal;
   private final Subscription subscription;
+  private final SendRate rate = new SendRate();
   private State state = State.SENDING;
   private Journal.@Nullable Entry unsent;
   private long storedThrough;
@@ -147,7 +148,7 @@ final class JournalSender extends LinkFlow {
     if (state != State.SENDING || shard.closed()) {
       return state == State.ASKING && !shard.closed() ? 1 : 0;
     }
-    if (unsent == null || unsent.last > cleared() || !hasRoom()) {
+    if (unsent == null || unsent.last > cleared() || !hasRoom() || !rate.allows(shard.host().loop().millis())) {
       return 0;
     }
     if (unsent.batch == null) {
@@ -168,6 +169,7 @@ final class JournalSender extends LinkFlow {
     } else {
       Journal.Entry entry = Objects.requireNonNull(unsent);
       batch = Objects.requireNonNull(entry.batch).after(journal.resolved());
+      rate.sent(entry.sizeBytes, journal.totalBytes(), journal.grewForMs());
       journal.sent(entry);
       unsent = entry.next;
     }

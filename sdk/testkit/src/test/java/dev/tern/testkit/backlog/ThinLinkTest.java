@@ -18,7 +18,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A link that carries an actor's steady changes, and needs over a second for its whole state. */
@@ -47,8 +47,8 @@ final class ThinLinkTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"14, 2", "7, 7"})
-  void theBacklogOfACutDrainsWhilePlayGoesOn(int mbitsASecond, int secondsToAVerdict) {
+  @ValueSource(ints = {14, 7})
+  void theBacklogOfACutDrainsWhilePlayGoesOn(int mbitsASecond) {
     cluster.links().narrowTo(mbitsASecond * 125L);
     playAbroad(10);
     assertThat(unconfirmed).isLessThan(2 * UPDATES_A_SECOND);
@@ -58,14 +58,9 @@ final class ThinLinkTest {
 
     playAbroad(70);
 
-    assertThat(unconfirmed).isLessThan(secondsToAVerdict * UPDATES_A_SECOND);
+    assertThat(unconfirmed).isLessThan(2 * UPDATES_A_SECOND);
   }
 
-  @Test
-  @ExpectedToFail("M903")
-  void verdictsAreThenAsPromptAsBeforeTheCutOverTheThinnerLinkToo() {
-    theBacklogOfACutDrainsWhilePlayGoesOn(7, 2);
-  }
 
   /** Their 12 MB take the link 12 s. */
   @Test
