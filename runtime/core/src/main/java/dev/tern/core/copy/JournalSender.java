@@ -148,7 +148,10 @@ final class JournalSender extends LinkFlow {
     if (state != State.SENDING || shard.closed()) {
       return state == State.ASKING && !shard.closed() ? 1 : 0;
     }
-    if (unsent == null || unsent.last > cleared() || !hasRoom() || !rate.allows(shard.host().loop().millis())) {
+    if (unsent == null
+        || unsent.last > cleared()
+        || !hasRoom()
+        || !rate.allows(shard.host().loop().millis())) {
       return 0;
     }
     if (unsent.batch == null) {

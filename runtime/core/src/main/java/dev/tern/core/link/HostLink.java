@@ -63,7 +63,7 @@ public final class HostLink {
   private final Peer peer;
   private final Consumer<ShardMessage.AboutLink> control;
   private final int pieceBytes;
-  private final int wholeBytes;
+  private final boolean local;
   private final LinkWindow window;
   private final SequencedSet<Source> ready = new LinkedHashSet<>();
 
@@ -85,7 +85,7 @@ public final class HostLink {
 
   /**
    * @param control sends the link's own messages to the peer
-   * @param local whether the peer is this host, which takes every message whole
+   * @param local whether the peer is this host, which takes every message whole and at once
    */
   HostLink(
       Loop loop,
@@ -99,7 +99,7 @@ public final class HostLink {
     this.peer = peer;
     this.control = control;
     this.pieceBytes = pieceBytes;
-    this.wholeBytes = local ? Integer.MAX_VALUE : 2 * pieceBytes;
+    this.local = local;
     this.window = new LinkWindow(pieceBytes);
   }
 
@@ -167,7 +167,7 @@ public final class HostLink {
     }
     pulling = true;
     try {
-      while (hasWork() && !window.isFull() && burstBytes < BURST_BYTES) {
+      while (hasWork() && !isFull()) {
         largeIsNext = ready.isEmpty() || !largeIsNext;
         if (largeIsNext) {
           sendPiece();
@@ -188,6 +188,10 @@ public final class HostLink {
     }
   }
 
+  private boolean isFull() {
+    return !local && (window.isFull() || burstBytes >= BURST_BYTES);
+  }
+
   private boolean hasWork() {
     return large != null || !ready.isEmpty() || !readyWithLarge.isEmpty();
   }
@@ -199,11 +203,11 @@ public final class HostLink {
         return;
       }
       // What follows a large message must not overtake it.
-      if (bytes > wholeBytes || isCutting(source)) {
+      if ((bytes > 2 * pieceBytes && !local) || isCutting(source)) {
         readyWithLarge.add(source);
         return;
       }
-      if (turnBytes >= pieceBytes || window.isFull()) {
+      if (turnBytes >= pieceBytes || isFull()) {
         ready.add(source);
         return;
       }

@@ -73,10 +73,20 @@ final class Nemesis {
     if (!shape.mishaps().equals(FaultRates.NONE)) {
       cluster.links().setMishaps(shape.mishaps());
       during(Kind.MISHAPS, "", shape.stormMs(), () -> cluster.links().setMishaps(FaultRates.NONE));
+      if (shape.stormMs() % 2 == 0) {
+        narrowLinks(2L << (shape.stormMs() / 2 % 5));
+      }
     }
     if (!shape.faults().isEmpty()) {
       dealLater();
     }
+  }
+
+  private void narrowLinks(long bytesAMs) {
+    world.count("fault: thin links");
+    cluster.links().narrowTo(bytesAMs);
+    Runnable widen = () -> during(Kind.PARTITION, "", cluster.links().widen(), () -> {});
+    during(Kind.PARTITION, "", shape.stormMs(), widen);
   }
 
   /** Cuts the power to every node at once, and restores it. */

@@ -24,6 +24,7 @@ public final class SimLinks {
   private long extraDelayNanos;
   private long carriedBytes;
   private long bytesAMs = Long.MAX_VALUE;
+  private long queuedUntilNanos;
 
   public SimLinks(World world) {
     this.world = world;
@@ -64,15 +65,26 @@ public final class SimLinks {
     bytesAMs = mostBytesAMs;
   }
 
+  /** Ends {@link #narrowTo}, and returns in how many ms all that had queued will have arrived. */
+  public long widen() {
+    bytesAMs = Long.MAX_VALUE;
+    return Math.max(0, Math.ceilDiv(queuedUntilNanos - world.nanos(), World.MS));
+  }
+
   /** A running count of what has been sent between regions. */
   public long carriedBytes() {
     return carriedBytes;
   }
 
-  /** Counts a message, and returns how long it keeps those behind it waiting. */
-  long transferNanos(long distanceNanos, int bytes) {
-    carriedBytes += distanceNanos > LOCAL_NANOS ? bytes : 0;
-    return distanceNanos > LOCAL_NANOS ? bytes * World.MS / bytesAMs : 0;
+  /** Counts a message, and returns when it arrives if its first byte does at this time. */
+  long transfer(long distanceNanos, int bytes, long fromNanos) {
+    if (distanceNanos <= LOCAL_NANOS) {
+      return fromNanos;
+    }
+    carriedBytes += bytes;
+    long untilNanos = fromNanos + bytes * World.MS / bytesAMs;
+    queuedUntilNanos = Math.max(queuedUntilNanos, untilNanos);
+    return untilNanos;
   }
 
   public void add(Cut cut) {

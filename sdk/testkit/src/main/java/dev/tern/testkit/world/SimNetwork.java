@@ -364,7 +364,8 @@ public final class SimNetwork {
         lastArrivalNanos =
             Math.max(lastArrivalNanos, lastSentNanos + links.delayNanos(connection.distanceNanos));
       }
-      lastArrivalNanos += links.transferNanos(connection.distanceNanos, packet.bytes.length);
+      lastArrivalNanos =
+          links.transfer(connection.distanceNanos, packet.bytes.length, lastArrivalNanos);
       FaultRates mishaps = from.process == to.process ? FaultRates.NONE : links.mishaps();
       if (befalls(mishaps.stall(), "network: stalled")) {
         lastArrivalNanos += world.random().nextLong(1000 * World.MS);

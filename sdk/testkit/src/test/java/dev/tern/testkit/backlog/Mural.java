@@ -2,6 +2,7 @@ package dev.tern.testkit.backlog;
 
 import dev.tern.api.Actor;
 import dev.tern.api.Instances;
+import dev.tern.api.Query;
 import dev.tern.api.Update;
 import java.util.SplittableRandom;
 
@@ -20,6 +21,16 @@ public class Mural {
     byte[] stroke = new byte[brush.length];
     random.nextBytes(stroke);
     System.arraycopy(stroke, 0, wall, random.nextInt(BYTES - stroke.length), stroke.length);
+    return strokes;
+  }
+
+  @Update
+  public void repaint() {
+    new SplittableRandom(++strokes).nextBytes(wall);
+  }
+
+  @Query
+  public long strokes() {
     return strokes;
   }
 }

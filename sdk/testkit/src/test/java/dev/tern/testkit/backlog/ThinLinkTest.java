@@ -2,6 +2,7 @@ package dev.tern.testkit.backlog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.caller.CallerSettings;
@@ -13,13 +14,13 @@ import dev.tern.testkit.cluster.SimRegion;
 import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.world.SimLinks;
 import dev.tern.testkit.world.World;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A link that carries an actor's steady changes, and needs over a second for its whole state. */
 final class ThinLinkTest {
@@ -61,10 +62,91 @@ final class ThinLinkTest {
     assertThat(unconfirmed).isLessThan(2 * UPDATES_A_SECOND);
   }
 
-
   /** Their 12 MB take the link 12 s. */
   @Test
   void theBacklogsOfManyActorsAreNotRepeatedWhileTheyQueueForIt() {
+    queueTwelveMegabytes();
+    long carriedBytes = cluster.links().carriedBytes();
+    cluster.links().remove(CUT);
+
+    assertThat(world.runUntil(() -> unconfirmed == 0, 300_000)).isTrue();
+    assertThat(cluster.links().carriedBytes() - carriedBytes).isLessThan(15_000_000);
+  }
+
+  @Test
+  void callsAndAQuietActorsUpdatesPassThoseBacklogs() {
+    String quiet = home.mintedKey("quiet");
+    msToConfirm(ArenaRef.Requests.note(quiet, new byte[1]));
+    queueTwelveMegabytes();
+    cluster.links().remove(CUT);
+    world.runForMs(2000);
+
+    for (int i = 0; i < 3; i++) {
+      assertThat(msToConfirm(ArenaRef.Requests.scores(quiet).withView(View.LATEST)))
+          .isLessThan(1000);
+      assertThat(msToConfirm(ArenaRef.Requests.note(quiet, new byte[1]))).isLessThan(1000);
+    }
+    assertThat(unconfirmed).isPositive();
+  }
+
+  /** The state takes the link 8 s, and the copy asks for it again all that while. */
+  @Test
+  void aLargeStateCrossesOnceAndItsCopySaysMeanwhileThatItIsBehind() {
+    world.runForMs(2000);
+    cluster.links().narrowTo(500);
+    long carriedBytes = cluster.links().carriedBytes();
+    repaintAtHome();
+    world.runForMs(4000);
+    Answer.Confirmed before = viewAbroad();
+    world.runForMs(20_000);
+
+    assertThat(before.staleMs()).isGreaterThan(3500);
+    assertThat(viewAbroad().version()).isEqualTo(before.version() + 1);
+    assertThat(viewAbroad().staleMs()).isZero();
+    assertThat(cluster.links().carriedBytes() - carriedBytes).isLessThan(Mural.BYTES / 4 * 5);
+  }
+
+  @Test
+  void aLargeStateGetsOverALinkThatWasCutInItsMiddle() {
+    world.runForMs(2000);
+    long version = viewAbroad().version();
+    cluster.links().narrowTo(1000);
+    repaintAtHome();
+    for (int cutMs : new int[] {300, 2500, 700}) {
+      world.runForMs(1500);
+      cluster.links().add(CUT);
+      world.runForMs(cutMs);
+      cluster.links().remove(CUT);
+    }
+    world.runForMs(12_000);
+
+    assertThat(viewAbroad().version()).isEqualTo(version + 1);
+  }
+
+  private void repaintAtHome() {
+    atHome.caller().call(MuralRef.Requests.repaint("m"), _ -> {});
+  }
+
+  private Answer.Confirmed viewAbroad() {
+    return awaitConfirmed(MuralRef.Requests.strokes("m").withView(View.CONFIRMED));
+  }
+
+  private long msToConfirm(Request request) {
+    long beganMs = world.millis();
+    awaitConfirmed(request);
+    return world.millis() - beganMs;
+  }
+
+  private Answer.Confirmed awaitConfirmed(Request request) {
+    List<Answer> answers = new ArrayList<>();
+    abroad.caller().call(request, answers::add);
+    world.runUntil(() -> answers.stream().anyMatch(Answer.Confirmed.class::isInstance), 20_000);
+    assertThat(answers).last().isInstanceOf(Answer.Confirmed.class);
+    return (Answer.Confirmed) answers.getLast();
+  }
+
+  /** Leaves the link cut. */
+  private void queueTwelveMegabytes() {
     List<Request> updates =
         IntStream.range(0, 40)
             .mapToObj(i -> ArenaRef.Requests.note(home.mintedKey("a" + i), new byte[30_000]))
@@ -77,11 +159,6 @@ final class ThinLinkTest {
       submitEach(updates);
     }
     world.runForMs(3000);
-    long carriedBytes = cluster.links().carriedBytes();
-    cluster.links().remove(CUT);
-
-    assertThat(world.runUntil(() -> unconfirmed == 0, 300_000)).isTrue();
-    assertThat(cluster.links().carriedBytes() - carriedBytes).isLessThan(15_000_000);
   }
 
   private void submitEach(List<Request> updates) {

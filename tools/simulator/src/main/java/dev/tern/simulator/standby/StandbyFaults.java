@@ -116,7 +116,11 @@ final class StandbyFaults {
       case MISHAPS -> {
         landedByMs = Math.max(landedByMs, world.millis() + ms + AFTERMATH_MS);
         links.setMishaps(new FaultRates(0.01, 0, 0.002, 0.002, 0.01, 0.01, 0.01));
-        yield () -> links.setMishaps(FaultRates.NONE);
+        links.narrowTo(8L << (ms % 4));
+        yield () -> {
+          links.setMishaps(FaultRates.NONE);
+          troubledFor(links.widen());
+        };
       }
     };
   }
