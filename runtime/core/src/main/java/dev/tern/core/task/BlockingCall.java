@@ -5,6 +5,7 @@ import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.api.spi.Target;
+import dev.tern.api.spi.TaskHooks.KnownWork;
 import dev.tern.core.port.Loop;
 import dev.tern.core.task.WorkResults.Tag;
 import java.util.Arrays;
@@ -33,7 +34,7 @@ final class BlockingCall<T> {
   private final Loop loop;
   private final ClassLoader application;
   private final TaskFailures failures;
-  private final Callable<T> work;
+  private final KnownWork<T> work;
   private @Nullable Ending ending;
 
   BlockingCall(
@@ -46,7 +47,7 @@ final class BlockingCall<T> {
     this.loop = loop;
     this.application = application;
     this.failures = failures;
-    this.work = work;
+    this.work = KnownWork.of(work);
   }
 
   void start(Consumer<Answer> then) {
@@ -152,7 +153,7 @@ final class BlockingCall<T> {
     byte[] bytes = Objects.requireNonNull(answer.result());
     return thrownIn(bytes) instanceof Throwable thrown
         ? new Ending(null, thrown, answer)
-        : new Ending(new WorkResultReader(application).read(bytes), null, answer);
+        : new Ending(new WorkResultReader(application).read(bytes, work.signature()), null, answer);
   }
 
   private @Nullable Throwable thrownIn(byte[] bytes) {
