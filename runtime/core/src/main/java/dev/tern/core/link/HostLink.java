@@ -7,7 +7,10 @@ import dev.tern.core.link.ShardMessage.Piece;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Peer;
 import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -15,8 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Carries the journals and pushes of all this host's actors to one other host. It takes a piece
- * from each in turn, while its {@link LinkWindow} has room. Every other message passes between the
- * pieces. It repeats nothing. See journal/link-flow.md.
+ * from each {@link Queue} in turn, and within a queue from each actor, while its {@link LinkWindow}
+ * has room. Every other message passes between the pieces. It repeats nothing. See
+ * journal/link-flow.md.
  */
 public final class HostLink {
   /** One actor's messages. The link may ask for them in any turn of the loop. */
@@ -40,6 +44,16 @@ public final class HostLink {
   private static final int BURST_BYTES = 256 << 10;
 
   private static final int ENVELOPE_BYTES = 48;
+
+  private enum Queue {
+    /** Those that have come with a small message, which should not wait for every backlog. */
+    QUIET,
+    BUSY,
+    /** One message at a time is in pieces, so that neither end holds many in part. */
+    LARGE
+  }
+
+  private static final Queue[] QUEUES = Queue.values();
 
   /** A message that is leaving piece by piece. */
   private static final class Large {
@@ -65,13 +79,10 @@ public final class HostLink {
   private final int pieceBytes;
   private final boolean local;
   private final LinkWindow window;
-  private final SequencedSet<Source> ready = new LinkedHashSet<>();
-
-  /** One message at a time is in pieces, so that neither end holds many in part. */
-  private final SequencedSet<Source> readyWithLarge = new LinkedHashSet<>();
-
+  private final Map<Queue, SequencedSet<Source>> waiting = new EnumMap<>(Queue.class);
   private @Nullable Large large;
-  private boolean largeIsNext;
+  private Queue turn = Queue.QUIET;
+  private long turnBytes;
 
   /** Those whose news a heartbeat may have overtaken. */
   private final Set<Source> late = new LinkedHashSet<>();
@@ -101,12 +112,16 @@ public final class HostLink {
     this.pieceBytes = pieceBytes;
     this.local = local;
     this.window = new LinkWindow(pieceBytes);
+    for (Queue queue : QUEUES) {
+      waiting.put(queue, new LinkedHashSet<>());
+    }
   }
 
   /** Gives a source its turns, until it has nothing more. The first may be within this call. */
   public void offer(Source source) {
-    if (!readyWithLarge.contains(source) && source.nextBytes() > 0) {
-      ready.add(source);
+    int bytes = carries(source) ? 0 : source.nextBytes();
+    if (bytes > 0) {
+      waiting(bytes <= pieceBytes / 8 ? Queue.QUIET : Queue.BUSY).add(source);
       pull();
       if (carries(source)) {
         noteLate(source);
@@ -116,7 +131,12 @@ public final class HostLink {
 
   /** Whether a source waits for its turn, or for the last piece of a message to leave. */
   public boolean carries(Source source) {
-    return ready.contains(source) || readyWithLarge.contains(source) || isCutting(source);
+    for (Queue queue : QUEUES) {
+      if (!waiting(queue).isEmpty() && waiting(queue).contains(source)) {
+        return true;
+      }
+    }
+    return isCutting(source);
   }
 
   public boolean isCutting(Source source) {
@@ -168,15 +188,20 @@ public final class HostLink {
     pulling = true;
     try {
       while (hasWork() && !isFull()) {
-        largeIsNext = ready.isEmpty() || !largeIsNext;
-        if (largeIsNext) {
+        if (turnBytes >= pieceBytes || !hasWork(turn)) {
+          turn = QUEUES[(turn.ordinal() + 1) % QUEUES.length];
+          turnBytes = 0;
+        } else if (turn == Queue.LARGE) {
           sendPiece();
         } else {
-          serve(ready.removeFirst());
+          serve(waiting(turn).removeFirst());
         }
       }
     } finally {
       pulling = false;
+    }
+    if (hasWork() && loop.millis() - probedAtMs >= PROBE_AGAIN_MS && window.isFull()) {
+      probe(false);
     }
     setTimer();
   }
@@ -193,32 +218,36 @@ public final class HostLink {
   }
 
   private boolean hasWork() {
-    return large != null || !ready.isEmpty() || !readyWithLarge.isEmpty();
+    return hasWork(Queue.QUIET) || hasWork(Queue.BUSY) || hasWork(Queue.LARGE);
+  }
+
+  private boolean hasWork(Queue queue) {
+    return !waiting(queue).isEmpty() || (queue == Queue.LARGE && large != null);
+  }
+
+  private SequencedSet<Source> waiting(Queue queue) {
+    return Objects.requireNonNull(waiting.get(queue));
   }
 
   private void serve(Source source) {
-    for (int turnBytes = 0; source.uses(this); ) {
+    for (long endBytes = turnBytes + pieceBytes; source.uses(this); ) {
       int bytes = source.nextBytes();
       if (bytes == 0) {
         return;
       }
-      // What follows a large message must not overtake it.
-      if ((bytes > 2 * pieceBytes && !local) || isCutting(source)) {
-        readyWithLarge.add(source);
-        return;
-      }
-      if (turnBytes >= pieceBytes || isFull()) {
-        ready.add(source);
+      boolean isLarge = bytes > 2 * pieceBytes && !local;
+      if (isLarge || turnBytes >= endBytes || isFull()) {
+        waiting(isLarge ? Queue.LARGE : Queue.BUSY).add(source);
         return;
       }
       peer.send(source.take());
-      turnBytes += sent(bytes);
+      sent(bytes);
     }
   }
 
   private void sendPiece() {
-    if (large == null && !readyWithLarge.isEmpty()) {
-      Source next = readyWithLarge.removeFirst();
+    if (large == null) {
+      Source next = waiting(Queue.LARGE).removeFirst();
       int bytes = next.uses(this) ? next.nextBytes() : 0;
       large = bytes == 0 ? null : new Large(next, bytes, loop.random().nextLong());
     }
@@ -232,15 +261,15 @@ public final class HostLink {
     sent(piece.length);
     if (it.sentBytes == it.bytes.size() || !it.source.uses(this)) {
       large = null;
-      readyWithLarge.remove(it.source);
-      ready.add(it.source);
+      waiting(Queue.BUSY).add(it.source);
     }
   }
 
-  private int sent(int messageBytes) {
+  private void sent(int messageBytes) {
     int bytes = messageBytes + ENVELOPE_BYTES;
-    window.sent(bytes);
+    window.sent(bytes, loop.millis());
     unprobedBytes += bytes;
+    turnBytes += bytes;
     burstBytes += bytes;
     if (burstBytes >= BURST_BYTES && burstBytes - bytes < BURST_BYTES) {
       loop.scheduleMs(1, this::endPause);
@@ -248,7 +277,6 @@ public final class HostLink {
     if (unprobedBytes >= Math.max(pieceBytes / 4, window.limitBytes() / 8)) {
       probe(true);
     }
-    return bytes;
   }
 
   private void endPause() {
@@ -265,11 +293,9 @@ public final class HostLink {
   private void timerFired() {
     timerSet = false;
     late.removeIf(it -> it.newsSinceMs() == Long.MAX_VALUE || !it.uses(this));
-    if (window.isFull() && loop.millis() - probedAtMs >= PROBE_AGAIN_MS) {
-      ready.removeIf(it -> !it.uses(this));
-      readyWithLarge.removeIf(it -> !it.uses(this));
+    if (loop.millis() - probedAtMs >= PROBE_AGAIN_MS) {
+      waiting.values().forEach(queue -> queue.removeIf(it -> !it.uses(this)));
       large = large != null && large.source.uses(this) ? large : null;
-      probe(false);
     }
     pull();
   }

@@ -17,6 +17,9 @@ public final class LinkWindow {
 
   private static final int MOST_BYTES = 16 << 20;
 
+  /** A window that is not needed is halved so often, for the link may have changed meanwhile. */
+  private static final int HALF_LIFE_MS = 1000;
+
   /**
    * A place in all that was sent, and how things stood when it left.
    *
@@ -26,6 +29,7 @@ public final class LinkWindow {
 
   private final int leastBytes;
   private long limitBytes;
+  private long neededAtMs = Long.MIN_VALUE / 2;
   private long sentBytes;
   private long arrivedBytes;
   private long roundTripMs = Long.MAX_VALUE;
@@ -47,8 +51,14 @@ public final class LinkWindow {
     return flyingBytes() >= limitBytes;
   }
 
-  public void sent(long bytes) {
+  public void sent(long bytes, long nowMs) {
+    long halvings = Math.clamp((nowMs - neededAtMs) / HALF_LIFE_MS, 0, Long.SIZE - 1);
+    long firstBytes = (long) MOST_GAIN * leastBytes;
+    limitBytes = Math.min(limitBytes, Math.max(firstBytes, limitBytes >> halvings));
     sentBytes += bytes;
+    if (halvings > 0 || MOST_GAIN * flyingBytes() >= limitBytes) {
+      neededAtMs = nowMs;
+    }
   }
 
   /** {@code timed} says that it leaves together with the last of what was sent. */

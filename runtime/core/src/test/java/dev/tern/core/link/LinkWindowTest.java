@@ -53,7 +53,7 @@ final class LinkWindowTest {
         window.passed(echoes.remove().mark(), nowMs);
       }
       while (!window.isFull()) {
-        window.sent(PIECE_BYTES);
+        window.sent(PIECE_BYTES, nowMs);
         freeAtMs = Math.max(freeAtMs, (double) nowMs) + (double) PIECE_BYTES / bytesAMs;
         longestQueueMs = Math.max(longestQueueMs, freeAtMs - nowMs);
         echoes.add(new Echo(window.mark(nowMs, true), freeAtMs + roundTripMs));
