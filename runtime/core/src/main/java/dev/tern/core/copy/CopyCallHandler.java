@@ -389,7 +389,7 @@ record CopyCallHandler(
     if (state == null) {
       return view.absence();
     }
-    if (view.refusal() instanceof Answer refusal) {
+    if (view.refusalOf(update) instanceof Answer refusal) {
       return refusal;
     }
     Answer outcome = copy.age().objectionTo(view.baseVersion());

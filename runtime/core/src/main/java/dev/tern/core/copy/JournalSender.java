@@ -179,11 +179,6 @@ final class JournalSender extends LinkFlow {
     return new Submit(id, subscription.number(), round, batch.bytes());
   }
 
-  @Override
-  public long newsSinceMs() {
-    return Long.MAX_VALUE;
-  }
-
   private void enter(State next) {
     state = state == State.CLOSED ? state : next;
   }

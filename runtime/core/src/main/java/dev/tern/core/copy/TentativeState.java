@@ -48,6 +48,12 @@ final class TentativeState {
 
   private static final int MEASURED_UPDATES = 16;
 
+  /** A view that is too large still takes updates of up to this size, which may shrink it. */
+  private static final int SMALL_UPDATE_BYTES = 1 << 10;
+
+  /** It does until they have added so much. */
+  private static final int RESERVE_BYTES = 1 << 20;
+
   private final Loop loop;
   private final LiveState state;
   private final long baseVersion;
@@ -68,6 +74,9 @@ final class TentativeState {
    * Whether checkpoints hold half emojis, which saves cannot. Until then an undo leaves them out.
    */
   private boolean keepsHalves;
+
+  /** Its size when it last began to be too large, or 0 while it is not. */
+  private int overfullAtBytes;
 
   TentativeState(Loop loop, LiveState prefix, long basePosition) {
     this(loop, prefix, prefix.version(), basePosition);
@@ -99,7 +108,7 @@ final class TentativeState {
   Answer apply(RecordedUpdate update, RecordedUpdates source, int index) {
     updates++;
     heldBytes += UPDATE_OVERHEAD_BYTES + update.argumentsLength() + update.player().length();
-    if (updates > MEASURED_UPDATES) {
+    if (updates > MEASURED_UPDATES && overfullAtBytes == 0) {
       return state.apply(update, source, index);
     }
     long beforeBytes = loop.allocatedBytes();
@@ -118,6 +127,18 @@ final class TentativeState {
     if (state.stop() == null && checkpointDue()) {
       takeCheckpoint();
     }
+  }
+
+  /** Null if it has room for a new update. */
+  Answer.@Nullable Refused refusalOf(RecordedUpdate update) {
+    Answer.Refused refusal = refusal(1);
+    if (!TOO_LARGE.equals(refusal)) {
+      overfullAtBytes = 0;
+      return refusal;
+    }
+    overfullAtBytes = overfullAtBytes == 0 ? state.checkpointBytes() : overfullAtBytes;
+    boolean inReserve = state.checkpointBytes() < overfullAtBytes + RESERVE_BYTES && !overfull(2);
+    return inReserve && update.argumentsLength() <= SMALL_UPDATE_BYTES ? null : refusal;
   }
 
   /** Null unless it has grown to so many times what any confirmed state may be. */
@@ -171,6 +192,7 @@ final class TentativeState {
         && (updates > LEAST_UPDATES + stateBytes / STATE_BYTES_AN_UPDATE
             || heldBytes > Math.max(LEAST_HELD_BYTES, stateBytes / 2)
             || allocatedBytes > UNWEIGHED_BYTES + 2L * stateBytes + 2 * heldBytes
+            || (overfullAtBytes != 0 && allocatedBytes > RESERVE_BYTES)
             || redoNanos > LEAST_REDO_NANOS + (long) REDO_NANOS_A_STATE_BYTE * stateBytes);
   }
 }

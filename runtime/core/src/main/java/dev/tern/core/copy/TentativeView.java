@@ -196,9 +196,9 @@ final class TentativeView implements RebaseRunner.Listener {
     return Objects.requireNonNull(view).baseVersion();
   }
 
-  /** Null if {@link #current} may take another update; otherwise why not. */
-  Answer.@Nullable Refused refusal() {
-    return Objects.requireNonNull(view).refusal(1);
+  /** Null if {@link #current} may take an update; otherwise why not. */
+  Answer.@Nullable Refused refusalOf(RecordedUpdate update) {
+    return Objects.requireNonNull(view).refusalOf(update);
   }
 
   /** For how long {@link #current} has lacked confirmed updates that the copy has, or 0. */

@@ -34,7 +34,9 @@ public final class HostLink {
     ShardEnvelope take();
 
     /** When its oldest news for a copy was made, or {@link Long#MAX_VALUE} if it has none. */
-    long newsSinceMs();
+    default long newsSinceMs() {
+      return Long.MAX_VALUE;
+    }
   }
 
   /** Longer than most round trips. A probe or its echo may have been lost. */
@@ -123,7 +125,7 @@ public final class HostLink {
     if (bytes > 0) {
       waiting(bytes <= pieceBytes / 8 ? Queue.QUIET : Queue.BUSY).add(source);
       pull();
-      if (carries(source)) {
+      if (source.newsSinceMs() != Long.MAX_VALUE && carries(source)) {
         noteLate(source);
       }
     }
@@ -140,7 +142,7 @@ public final class HostLink {
   }
 
   public boolean isCutting(Source source) {
-    return large != null && large.source == source;
+    return large != null && large.source.equals(source);
   }
 
   /** Has heartbeats tell the age of a source's news, until it has none. */

@@ -141,7 +141,25 @@ public final class RegionLinks {
     if (region == cluster.region()) {
       return owner.send(gate.withNeeds(envelope));
     }
+    if (LoneMessage.bytesOf(body) > 2 * pieceBytes && to(region, shard) instanceof HostLink link) {
+      Runnable send = () -> sendInPieces(link, envelope);
+      if (gated) {
+        gate.whenSafe(send, () -> {});
+      } else {
+        send.run();
+      }
+      return true;
+    }
     return gated ? sendAbroad(owner, envelope) : owner.send(envelope);
+  }
+
+  private void sendInPieces(HostLink link, ShardEnvelope envelope) {
+    link.offer(
+        new LoneMessage(
+            envelope,
+            it ->
+                reachable(envelope.to(), envelope.shard())
+                    && it == to(envelope.to(), envelope.shard())));
   }
 
   /** Sends to a host of another region, through the standby's gate. */

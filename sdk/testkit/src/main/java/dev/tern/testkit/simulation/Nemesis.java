@@ -74,19 +74,14 @@ final class Nemesis {
       cluster.links().setMishaps(shape.mishaps());
       during(Kind.MISHAPS, "", shape.stormMs(), () -> cluster.links().setMishaps(FaultRates.NONE));
       if (shape.stormMs() % 2 == 0) {
-        narrowLinks(2L << (shape.stormMs() / 2 % 5));
+        world.count("fault: thin links");
+        cluster.links().narrowTo(2L << (shape.stormMs() / 2 % 5), shape.stormMs());
+        during(Kind.PARTITION, "", shape.stormMs(), () -> {});
       }
     }
     if (!shape.faults().isEmpty()) {
       dealLater();
     }
-  }
-
-  private void narrowLinks(long bytesAMs) {
-    world.count("fault: thin links");
-    cluster.links().narrowTo(bytesAMs);
-    Runnable widen = () -> during(Kind.PARTITION, "", cluster.links().widen(), () -> {});
-    during(Kind.PARTITION, "", shape.stormMs(), widen);
   }
 
   /** Cuts the power to every node at once, and restores it. */

@@ -43,6 +43,7 @@ public final class UpgradeSimulation {
   private static final FaultRates MISHAPS =
       new FaultRates(0.01, 0.01, 0.002, 0.002, 0.03, 0.03, 0.03);
   private static final long THIN_BYTES_A_MS = 8;
+  private static final long THIN_FOR_MS = 8000;
   private static final long STEP_MS = 50;
   private static final long PATIENCE_MS = 60_000;
 
@@ -94,7 +95,7 @@ public final class UpgradeSimulation {
   private void storm() {
     cluster.links().setMishaps(world.chance(0.5) ? MISHAPS : FaultRates.NONE);
     if (cluster.links().mishaps().equals(MISHAPS)) {
-      cluster.links().narrowTo(THIN_BYTES_A_MS);
+      cluster.links().narrowTo(THIN_BYTES_A_MS, THIN_FOR_MS);
     }
     double restarts = world.random().nextDouble(0.01, 0.06);
     for (long leftMs = world.random().nextLong(8000, 20_000); leftMs > 0; leftMs -= STEP_MS) {
@@ -114,7 +115,6 @@ public final class UpgradeSimulation {
       world.runForMs(STEP_MS);
     }
     cluster.links().setMishaps(FaultRates.NONE);
-    cluster.links().widen();
   }
 
   /** As an operator would, puts a node that was refused back on the build that it served with. */

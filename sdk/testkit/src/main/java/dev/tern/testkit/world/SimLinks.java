@@ -24,7 +24,7 @@ public final class SimLinks {
   private long extraDelayNanos;
   private long carriedBytes;
   private long bytesAMs = Long.MAX_VALUE;
-  private long queuedUntilNanos;
+  private long narrowUntilNanos;
 
   public SimLinks(World world) {
     this.world = world;
@@ -63,12 +63,13 @@ public final class SimLinks {
   /** Has each connection between regions carry no more than this. */
   public void narrowTo(long mostBytesAMs) {
     bytesAMs = mostBytesAMs;
+    narrowUntilNanos = Long.MAX_VALUE;
   }
 
-  /** Ends {@link #narrowTo}, and returns in how many ms all that had queued will have arrived. */
-  public long widen() {
-    bytesAMs = Long.MAX_VALUE;
-    return Math.max(0, Math.ceilDiv(queuedUntilNanos - world.nanos(), World.MS));
+  /** The same for a while, after which all that has queued arrives. */
+  public void narrowTo(long mostBytesAMs, long forMs) {
+    bytesAMs = mostBytesAMs;
+    narrowUntilNanos = world.nanos() + forMs * World.MS;
   }
 
   /** A running count of what has been sent between regions. */
@@ -82,9 +83,7 @@ public final class SimLinks {
       return fromNanos;
     }
     carriedBytes += bytes;
-    long untilNanos = fromNanos + bytes * World.MS / bytesAMs;
-    queuedUntilNanos = Math.max(queuedUntilNanos, untilNanos);
-    return untilNanos;
+    return Math.max(fromNanos, Math.min(narrowUntilNanos, fromNanos + bytes * World.MS / bytesAMs));
   }
 
   public void add(Cut cut) {

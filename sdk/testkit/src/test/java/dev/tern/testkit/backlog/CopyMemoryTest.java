@@ -10,7 +10,6 @@ import dev.tern.core.shard.HostStats;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a cut-off region accepts must fit its host, which has 32 MiB for copies, and the next. */
 final class CopyMemoryTest {
@@ -44,7 +43,6 @@ final class CopyMemoryTest {
   }
 
   @Test
-  @ExpectedToFail("KN22")
   void aCutOffRegionStillAcceptsASmallUpdateOfSuchAView() {
     vaults.partition();
     for (int i = 0; i < 140; i++) {
@@ -54,6 +52,20 @@ final class CopyMemoryTest {
     vaults.world.runForMs(3000);
 
     assertThat(vaults.ask(VaultRef.Requests.enter(KEY))).isInstanceOf(Answer.Tentative.class);
+  }
+
+  @Test
+  void smallUpdatesThatSwellSuchAViewFurtherAreSoonRefused() {
+    vaults.ask(VaultRef.Requests.open(KEY));
+    vaults.world.runForMs(2000);
+    vaults.partition();
+    List<Answer> answers = new ArrayList<>();
+    for (int i = 0; i < 300; i++) {
+      answers.add(vaults.ask(VaultRef.Requests.growIfOpen(KEY, 100_000)));
+    }
+
+    assertThat(answers).filteredOn(Answer.Tentative.class::isInstance).hasSizeLessThan(168);
+    assertOverloaded(answers.getLast(), "larger than can be saved");
   }
 
   /** The updates were harmless on the old prefix, and on the new one would take 200 MB. */

@@ -31,7 +31,9 @@ final class ThinLinkTest {
   private final World world = new World(1);
   private final SimCluster cluster =
       new SimCluster(
-          world, new Catalog(List.of(MuralType.INSTANCE, ArenaType.INSTANCE)), Wiring.DIRECT);
+          world,
+          new Catalog(List.of(MuralType.INSTANCE, ArenaType.INSTANCE, SiloType.INSTANCE)),
+          Wiring.DIRECT);
   private final SimRegion home = cluster.start(new RegionShape("home", 1, 1, 1, 1L << 30));
   private final SimRegion away = cluster.start(new RegionShape("away", 1, 1, 1, 1L << 30));
   private final SimClient atHome = home.connect(CallerSettings.defaults());
@@ -121,6 +123,22 @@ final class ThinLinkTest {
     world.runForMs(12_000);
 
     assertThat(viewAbroad().version()).isEqualTo(version + 1);
+  }
+
+  @Test
+  void aLargeActorMovesOnceWhileCallsPassIt() {
+    String silo = home.mintedKey("silo");
+    awaitConfirmed(SiloRef.Requests.fill(silo, Mural.BYTES));
+    world.runForMs(8000);
+    cluster.links().narrowTo(500);
+    long carriedBytes = cluster.links().carriedBytes();
+    abroad.caller().call(SiloRef.Requests.fill(silo, 1).withMoveHere(), _ -> {});
+    world.runForMs(3000);
+
+    assertThat(msToConfirm(MuralRef.Requests.strokes("m").withView(View.LATEST))).isLessThan(1000);
+    world.runForMs(30_000);
+    assertThat(cluster.links().carriedBytes() - carriedBytes)
+        .isBetween((long) Mural.BYTES, Mural.BYTES / 4 * 5L);
   }
 
   private void repaintAtHome() {

@@ -116,11 +116,8 @@ final class StandbyFaults {
       case MISHAPS -> {
         landedByMs = Math.max(landedByMs, world.millis() + ms + AFTERMATH_MS);
         links.setMishaps(new FaultRates(0.01, 0, 0.002, 0.002, 0.01, 0.01, 0.01));
-        links.narrowTo(8L << (ms % 4));
-        yield () -> {
-          links.setMishaps(FaultRates.NONE);
-          troubledFor(links.widen());
-        };
+        links.narrowTo(8L << (ms % 4), ms);
+        yield () -> links.setMishaps(FaultRates.NONE);
       }
     };
   }
