@@ -192,7 +192,7 @@ final class TentativeState {
         && (updates > LEAST_UPDATES + stateBytes / STATE_BYTES_AN_UPDATE
             || heldBytes > Math.max(LEAST_HELD_BYTES, stateBytes / 2)
             || allocatedBytes > UNWEIGHED_BYTES + 2L * stateBytes + 2 * heldBytes
-            || (overfullAtBytes != 0 && allocatedBytes > RESERVE_BYTES)
+            || (overfullAtBytes != 0 && Math.max(heldBytes, allocatedBytes) > RESERVE_BYTES)
             || redoNanos > LEAST_REDO_NANOS + (long) REDO_NANOS_A_STATE_BYTE * stateBytes);
   }
 }

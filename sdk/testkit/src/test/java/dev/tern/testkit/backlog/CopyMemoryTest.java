@@ -55,16 +55,15 @@ final class CopyMemoryTest {
   }
 
   @Test
-  void smallUpdatesThatSwellSuchAViewFurtherAreSoonRefused() {
-    vaults.ask(VaultRef.Requests.open(KEY));
-    vaults.world.runForMs(2000);
-    vaults.partition();
+  void untilSmallUpdatesHaveAddedAMegabyteOrTwo() {
+    aCutOffRegionStillAcceptsASmallUpdateOfSuchAView();
     List<Answer> answers = new ArrayList<>();
-    for (int i = 0; i < 300; i++) {
-      answers.add(vaults.ask(VaultRef.Requests.growIfOpen(KEY, 100_000)));
+    for (int i = 0; i < 2500; i++) {
+      answers.add(vaults.ask(VaultRef.Requests.keep(KEY, new byte[1000])));
     }
 
-    assertThat(answers).filteredOn(Answer.Tentative.class::isInstance).hasSizeLessThan(168);
+    assertThat(answers.stream().filter(Answer.Tentative.class::isInstance).count())
+        .isBetween(1000L, 2200L);
     assertOverloaded(answers.getLast(), "larger than can be saved");
   }
 
