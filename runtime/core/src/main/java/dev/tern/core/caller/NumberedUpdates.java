@@ -390,9 +390,15 @@ final class NumberedUpdates {
         pipeline.await(this, receipt);
         accept(it.withReceipt(receipt));
       } else {
+        Answer told = answer instanceof Answer.InDoubt it && isTask() ? withKey(it) : answer;
         pipeline.close(id.sequence());
-        accept(answer);
+        accept(told);
       }
+    }
+
+    private Answer withKey(Answer.InDoubt doubt) {
+      TaskKey key = new TaskKey(region, id.client(), id.sequence(), floor(), bornMs);
+      return new Answer.InDoubt(doubt.reason(), key.textFor(Objects.requireNonNull(request)));
     }
 
     @Override

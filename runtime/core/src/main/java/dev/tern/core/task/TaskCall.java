@@ -23,8 +23,15 @@ final class TaskCall {
 
   static final long NO_LIMIT = Long.MAX_VALUE;
 
+  /** When a sleep ends that is only a look at the clock. */
+  static final long AT_ONCE = 0;
+
+  private static final long NO_SLEEP = -1;
+
   enum Kind {
-    /** A query, or an inquiry after a receipt. It alone may leave before it is in the log. */
+    /**
+     * A query, a sleep or an inquiry after a receipt. It alone may leave before it is in the log.
+     */
     READ,
     BLOCKING,
     /** An update or another task, whose id holds in every region. */
@@ -75,6 +82,12 @@ final class TaskCall {
   final long limitMs;
 
   long askedMs;
+
+  /** For a sleep, when it ends on the region's clock. */
+  long wakeMs = NO_SLEEP;
+
+  /** Whether it is the pause before another attempt at work. */
+  boolean leadsToWork;
 
   /** How often it has failed in this run, if it has a limit. */
   int failures;
@@ -177,6 +190,10 @@ final class TaskCall {
 
   boolean isLost() {
     return updates() && (state == State.FAILED || state == State.PAUSED);
+  }
+
+  boolean isSleep() {
+    return wakeMs != NO_SLEEP;
   }
 
   boolean isTimed() {
