@@ -15,6 +15,14 @@ final class CommitPacer {
   /** Within one machine a fence check takes half of this, and between machines up to twice it. */
   private static final long DISTANT_NANOS = 3_000_000;
 
+  /**
+   * Even the quickest checks take this long between zones. On one busy machine only their mean
+   * does.
+   */
+  private static final long DISTANT_FLOOR_NANOS = 1_800_000;
+
+  private static final long FLOOR_STEP_NANOS = 10_000;
+
   private static final int MOST_DISTANT_CHECKS = 4;
 
   /** One update holds up to three outputs: its save, its key's record and its answer. */
@@ -78,6 +86,10 @@ final class CommitPacer {
   private int points = MOST_POINTS;
   private long meanCommitNanos;
   private long meanCheckNanos;
+
+  /** About one check in nine is quicker. */
+  private long checkFloorNanos;
+
   private long committedAtNanos;
   private boolean slow;
   private boolean distant;
@@ -212,13 +224,18 @@ final class CommitPacer {
    */
   void checked(long tookNanos) {
     meanCheckNanos += (Math.min(tookNanos, 6 * DISTANT_NANOS) - meanCheckNanos) / 64;
+    checkFloorNanos += tookNanos < checkFloorNanos ? -8 * FLOOR_STEP_NANOS : FLOOR_STEP_NANOS;
+    checkFloorNanos = Math.min(checkFloorNanos, DISTANT_NANOS);
     judgeDistance();
   }
 
   /** Commits count too, since checks may be rare, and made only when a commit was overdue. */
   private void judgeDistance() {
+    int sixths = distant ? 5 : 6;
+    long commitsAllowNanos = meanCommitNanos * 2 / 3;
     distant =
-        Math.min(meanCheckNanos, meanCommitNanos * 2 / 3) > DISTANT_NANOS * (distant ? 5 : 6) / 6
+        (Math.min(meanCheckNanos, commitsAllowNanos) > DISTANT_NANOS * sixths / 6
+                || Math.min(checkFloorNanos, commitsAllowNanos) > DISTANT_FLOOR_NANOS * sixths / 6)
             && meanCheckNanos < DISTANT_NANOS * (distant ? 5 : 4);
   }
 

@@ -13,8 +13,11 @@ public final class PendingReads {
   private static final long OWED_WHILE_SHEDDING_NANOS = 40_000_000;
   private static final long CALM_AFTER_NANOS = 1_000_000_000;
 
-  /** The calls that waited for a shard all come at once, and all are cold. That is only a burst. */
-  private static final long SHED_AFTER_TAKEOVER_FROM_NANOS = 750_000_000;
+  /**
+   * The calls that waited for a shard all come at once, and all are cold. That is only a burst, so
+   * only what could not be answered in time is refused, and the host does not turn strict.
+   */
+  private static final long MOST_OWED_AFTER_TAKEOVER_NANOS = 900_000_000;
 
   private static final long TAKEOVER_NANOS = 3_000_000_000L;
 
@@ -44,11 +47,11 @@ public final class PendingReads {
   /** Whether the loop, and not the store, is too far behind to take on another cold actor. */
   public boolean swamped() {
     long owedNanos = outstanding * nanosARead;
-    if (owedNanos <= (shedding ? OWED_WHILE_SHEDDING_NANOS : SHED_FROM_NANOS)
-        || (!shedding
-            && owedNanos <= SHED_AFTER_TAKEOVER_FROM_NANOS
-            && loop.nanos() < takeoverEndsNanos)) {
+    if (owedNanos <= (shedding ? OWED_WHILE_SHEDDING_NANOS : SHED_FROM_NANOS)) {
       return false;
+    }
+    if (!shedding && loop.nanos() < takeoverEndsNanos) {
+      return owedNanos > MOST_OWED_AFTER_TAKEOVER_NANOS;
     }
     shedding = true;
     swampedNanos = loop.nanos();

@@ -66,6 +66,18 @@ final class PendingReadsTest {
   }
 
   @Test
+  void andThenOnlyItsExcessIsRefused() {
+    reads.shardOpened();
+    begin(3000);
+    end(1000, 500, 0);
+    assertThat(reads.swamped()).isTrue();
+
+    end(500, 500, 0);
+
+    assertThat(reads.swamped()).isFalse();
+  }
+
+  @Test
   void aLoopThatMostlyWaitsForTheStoreIsNot() {
     begin(100_000);
     end(10_000, 20, 100);

@@ -143,6 +143,15 @@ final class ReadGateTest {
   }
 
   @Test
+  void orWhileNoneIsAsQuickAsWithinAMachine() {
+    scenario.west.store().slowDown(8);
+    commitsUnderLoad(200);
+
+    checksInTurn(2);
+    assertThat(commitsUnderLoad(30)).isBetween(59, 66);
+  }
+
+  @Test
   void aQueryThenWaitsForNoEarlierCheckToLeaveButIsAnsweredInOrder() {
     scenario.west.store().slowDown(8);
     commitsUnderLoad(200);

@@ -26,7 +26,8 @@ final class StandbyFaults {
     NODE_PAUSES,
     POWER_IS_CUT,
     MISHAPS,
-    HOLDERS_LACK_ROOM
+    HOLDERS_LACK_ROOM,
+    STORE_STARTS_COLD
   }
 
   /** For requests that land late, and for the holders to catch up. */
@@ -125,6 +126,16 @@ final class StandbyFaults {
       case POWER_IS_CUT -> {
         site.nodes().forEach(SimNode::losePower);
         yield () -> site.nodes().forEach(SimNode::start);
+      }
+      case STORE_STARTS_COLD -> {
+        // Commits that it never gets are then with the witnesses alone.
+        SimLinks.Cut cut =
+            (from, to) -> to == site.store().process() && from.region().equals(to.region());
+        links.add(cut);
+        yield () -> {
+          site.store().coldStart();
+          links.remove(cut);
+        };
       }
       case MISHAPS -> {
         landedByMs = Math.max(landedByMs, world.millis() + ms + AFTERMATH_MS);

@@ -365,6 +365,41 @@ class StandbyTest {
     assertThat(tags(other)).containsExactly(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 5000})
+  void anUpdateThatAWitnessGaveBackOutlivesAPromotion(int shippedLateMs) {
+    found(3);
+    msToConfirm(home, note());
+    world.runForMs(2000);
+    home.store().logs().forEach(it -> it.delayShippingMs(shippedLateMs));
+    SimStore.Copy old = home.store().copy();
+    msToConfirm(home, note());
+
+    SimNode host =
+        home.nodes().stream()
+            .filter(it -> it.name().equals(hostOf(shardOf(purse())).host()))
+            .findAny()
+            .orElseThrow();
+    host.losePower();
+    home.store().putBack(old);
+    home.store().logs().forEach(it -> it.delayShippingMs(0));
+    host.start();
+    world.runForMs(20_000);
+    if (shippedLateMs == 0) {
+      assertThat(home.nodes())
+          .as("its standby knows of the loss")
+          .allMatch(SimNode::stoppedForItsStore);
+    } else {
+      sites.awaitProtected();
+      assertThat(tags(home)).containsExactly(1, 2);
+    }
+
+    SimRegion other = spare();
+    home.destroyServers();
+    promote(other, sites::powerOff);
+    assertThat(tags(other)).containsExactly(1, 2);
+  }
+
   @Test
   void onlyALeaseLetsARegionBePromotedThatNothingCanReach() {
     found(3);
