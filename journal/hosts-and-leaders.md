@@ -14,7 +14,7 @@ These counts are reasoned, for nine nodes of three loops, with 430 commits a sec
 | Three groups, hosted anywhere | 26,600 | 4,500 | 4, or 2 for a ninth | mostly 2 | As it was, if addresses go zone by zone. |
 | **Three groups, hosted on their replicas' nodes** | 21,500 | 4,500 | 4, or 2 for a third | 1, since the host's own replica makes the majority | Kept. |
 | Three groups, hosted on their leaders' nodes | 6,000 | 4,500 | 2 | 1 | Three nodes would do the work of nine, and one failure would make a third of the region cold. |
-| Nine groups, each node leading and hosting one | 18,000 | 13,500 | 2 | 1 | Not built. |
+| Nine groups, each node leading and hosting one | 18,000 | 13,500 | 2 | 1 | [Built later](#a-group-for-each-node). |
 
 `store.groups` can equal the number of nodes today. Each node then comes to lead a group and to host one group's shards, but nothing makes those the same group.
 We ran that on three nodes at 10,000 calls a second, once each, and counted for 15 s. The bytes include those of the bench's control.
@@ -32,6 +32,17 @@ So it buys 3 ms for two commits in three, with three times the syncs. The advice
 - **The first layout takes the zones in turn,** as the store's founders do. It went by address, which met the replicas only if addresses alternated between zones. They did in the full-size run, so that would gain nothing.
   With a subnet for each zone, a third of the shards were on a replica's node, and now all are, if the zones are equal and every node has both roles. A region that exists keeps its layout.
 - **A move by choice pays for a new stream.** Clearing a loop for a hot shard left 29 streams on 27 loops in `BalanceTest`, and now leaves 27.
+
+## A group for each node
+
+[On separate machines](commit-hops.md) the round trip to the leader is 2.7 ms of every call, and one more machine that can stall it. So the last option now works, for a region that is founded with that many groups.
+
+- **Leadership follows the shards,** since it moves without making anything cold. A host tells its own node each second that it hosts two thirds of a group that is in use, and the planner has that member lead.
+  The coordinator need know nothing of leaders. With a group for three nodes, nobody hosts that much, and nothing changes.
+- **The first layout asks the store where the replicas are,** in place of taking the zones in turn, which met them only with a group for three nodes.
+- **A slow node leads while it hosts.** Its shards go to its group's other members first.
+
+Six real nodes with six groups each led the group that it hosted within 15 s, and kept every promise through a kill and a power cut.
 
 ## Still missed
 
