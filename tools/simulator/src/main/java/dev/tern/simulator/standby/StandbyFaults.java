@@ -26,7 +26,8 @@ final class StandbyFaults {
     NODE_PAUSES,
     POWER_IS_CUT,
     MISHAPS,
-    HOLDERS_LACK_ROOM
+    HOLDERS_LACK_ROOM,
+    STORE_STARTS_COLD
   }
 
   /** For requests that land late, and for the holders to catch up. */
@@ -126,9 +127,20 @@ final class StandbyFaults {
         site.nodes().forEach(SimNode::losePower);
         yield () -> site.nodes().forEach(SimNode::start);
       }
+      case STORE_STARTS_COLD -> {
+        // Commits that it never gets are then with the witnesses alone.
+        SimLinks.Cut cut =
+            (from, to) -> to == site.store().process() && from.region().equals(to.region());
+        links.add(cut);
+        yield () -> {
+          site.store().coldStart();
+          links.remove(cut);
+        };
+      }
       case MISHAPS -> {
         landedByMs = Math.max(landedByMs, world.millis() + ms + AFTERMATH_MS);
         links.setMishaps(new FaultRates(0.01, 0, 0.002, 0.002, 0.01, 0.01, 0.01));
+        links.narrowTo(8L << (ms % 4), ms);
         yield () -> links.setMishaps(FaultRates.NONE);
       }
     };
