@@ -24,8 +24,14 @@ public final class HandshakeQueue {
 
   private static final int PURGE_EVERY = 1024;
 
-  /** Between the handshakes that a thread begins, since each also brings work for a loop. */
-  private static final long LEAST_GAP_NANOS = 1_000_000;
+  /**
+   * Between the handshakes that a thread begins, since each also brings work for a loop. A node of
+   * four cores then takes half of what another could hold in 30 s.
+   */
+  private static final long LEAST_GAP_NANOS = 500_000;
+
+  private static final ThreadLocal<long[]> BEGAN_NANOS =
+      ThreadLocal.withInitial(() -> new long[] {System.nanoTime() - LEAST_GAP_NANOS});
 
   /** The lowest rank goes first. */
   private record Step(long rank, Channel channel, Runnable work)
@@ -39,11 +45,12 @@ public final class HandshakeQueue {
       if (rank > 0 && channel instanceof DuplexChannel it && it.isInputShutdown()) {
         channel.close();
       } else if (!abandoned()) {
-        long beganNanos = System.nanoTime();
-        work.run();
         if (rank > 0) {
-          LockSupport.parkNanos(beganNanos + LEAST_GAP_NANOS - System.nanoTime());
+          long[] beganNanos = BEGAN_NANOS.get();
+          LockSupport.parkNanos(beganNanos[0] + LEAST_GAP_NANOS - System.nanoTime());
+          beganNanos[0] = System.nanoTime();
         }
+        work.run();
       }
     }
 

@@ -13,7 +13,9 @@ import dev.tern.core.port.Network;
 import dev.tern.core.watch.LargeValues;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
@@ -26,6 +28,9 @@ final class ClientWatches {
           Answer.Cause.OVERLOADED,
           "this node holds too many large watched values; close some watches");
 
+  /** A gateway's loop may have a hundred thousand, and its calls must not wait for all. */
+  private static final int ROUTED_A_TURN = 1024;
+
   final Loop loop;
   final Routes routes;
   final UpkeepPacer pacer;
@@ -37,6 +42,7 @@ final class ClientWatches {
   private final Map<Address, HostLease> leaseOfHost = new HashMap<>();
   private final Long2ObjectOpenHashMap<HostLease> leaseOfId = new Long2ObjectOpenHashMap<>(2);
   private final LargeValues<SharedWatch> large = new LargeValues<>(shared -> shared.end(NO_ROOM));
+  private Iterator<SharedWatch> unrouted = Collections.emptyIterator();
   private int listeners;
   private long valueBytes;
   private long mostValueBytes = Long.MAX_VALUE;
@@ -89,13 +95,28 @@ final class ClientWatches {
   }
 
   void routesChanged() {
-    List.copyOf(byId.values()).forEach(SharedWatch::followOwner);
+    boolean idle = !unrouted.hasNext();
+    unrouted = List.copyOf(byId.values()).iterator();
+    if (idle) {
+      routeSome();
+    }
+  }
+
+  private void routeSome() {
+    for (int i = 0; i < ROUTED_A_TURN && unrouted.hasNext(); i++) {
+      unrouted.next().followOwner();
+    }
+    if (unrouted.hasNext()) {
+      loop.scheduleMs(1, this::routeSome);
+    } else {
+      unrouted = Collections.emptyIterator();
+    }
   }
 
   void disconnected(Address address) {
     if (leaseOfHost.get(address) instanceof HostLease lease) {
       end(lease);
-      lease.watches.forEach(it -> it.awaitAfterMs(SharedWatch.RETRY_MS));
+      loop.scheduleMs(SharedWatch.RETRY_MS, () -> lease.watches.forEach(SharedWatch::await));
     }
   }
 

@@ -5,7 +5,10 @@ import dev.tern.core.port.Loop;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 
-/** Keeps a player's client to two thirds of one kind of {@link ClientUpkeep}. Askers take turns. */
+/**
+ * Keeps a player's client to two thirds of one kind of {@link ClientUpkeep}. Any other is only kept
+ * from holding up its loop, as a full gateway would when a host has failed. Askers take turns.
+ */
 final class UpkeepPacer {
   /** Something that has a question to send now and then. */
   interface Asker {
@@ -13,35 +16,41 @@ final class UpkeepPacer {
     boolean ask();
   }
 
-  private static final long ROUND_MS = 20;
+  private static final long LIMITED_ROUND_MS = 20;
+  private static final long FREE_ROUND_MS = 2;
+  private static final long FREE_GAP_NANOS = 10_000;
+  private static final int FREE_BURST = 512;
 
   private final Loop loop;
-  private final long gapNanos;
-  private final long burstNanos;
+  private final ClientUpkeep kind;
+  private final int limitedBurst;
   private final SequencedSet<Asker> waiting = new LinkedHashSet<>();
+  private long gapNanos = FREE_GAP_NANOS;
+  private long burstNanos = FREE_BURST * FREE_GAP_NANOS;
   private boolean limited;
   private boolean roundDue;
   private long paidUpAtNanos;
 
   UpkeepPacer(Loop loop, ClientUpkeep kind, int burst) {
     this.loop = loop;
-    this.gapNanos = 1_500_000_000L / kind.aSecond();
-    this.burstNanos = burst * gapNanos;
+    this.kind = kind;
+    this.limitedBurst = burst;
+    this.paidUpAtNanos = loop.nanos();
   }
 
-  /** Until a node has said that this client is limited, everything is asked at once. */
+  /** Call this once a node has said that this client is limited. */
   void limit() {
     if (!limited) {
       limited = true;
+      gapNanos = 1_500_000_000L / kind.aSecond();
+      burstNanos = limitedBurst * gapNanos;
       paidUpAtNanos = loop.nanos();
     }
   }
 
   /** An asker that is waiting already keeps its place. */
   void submit(Asker asker) {
-    if (!limited) {
-      asker.ask();
-    } else if (waiting.add(asker) && !roundDue) {
+    if (waiting.add(asker) && !roundDue) {
       round();
     }
   }
@@ -49,20 +58,24 @@ final class UpkeepPacer {
   /** Counts a question that did not wait its turn, such as a retry. */
   void charge() {
     if (limited) {
-      paidUpAtNanos = Math.max(paidUpAtNanos, loop.nanos()) + gapNanos;
+      pay();
     }
+  }
+
+  private void pay() {
+    paidUpAtNanos = Math.max(paidUpAtNanos, loop.nanos()) + gapNanos;
   }
 
   private void round() {
     roundDue = true;
     while (!waiting.isEmpty() && paidUpAtNanos - loop.nanos() < burstNanos) {
       if (waiting.removeFirst().ask()) {
-        charge();
+        pay();
       }
     }
     roundDue = !waiting.isEmpty();
     if (roundDue) {
-      loop.scheduleMs(ROUND_MS, this::round);
+      loop.scheduleMs(limited ? LIMITED_ROUND_MS : FREE_ROUND_MS, this::round);
     }
   }
 }
