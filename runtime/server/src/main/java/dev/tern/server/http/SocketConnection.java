@@ -40,6 +40,8 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
   /** A socket is closed if so many looks in a row find nothing read from it or pushed to it. */
   private static final long IDLE_LOOKS = 60_000 / OpenSockets.LOOK_EVERY_MS + 1;
 
+  private static final int PING_OF_ONE_BYTE = 0x8901;
+  private static final int PING_BYTES = 3;
   private static final int UNACKNOWLEDGED_MS = 60_000;
   private static final byte[] HEARTBEAT =
       Response.json(200, json -> json.writeStringField("status", "ok")).body();
@@ -75,6 +77,7 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
   private final SlowClientBuffers.Share share;
   private final UnparsedBytes unparsed;
   private final SocketPulse pulse;
+  private final SocketThrottle reads;
 
   private final SocketSession session;
   private final OpenSockets among;
@@ -83,6 +86,7 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
   private final SequencedMap<Long, byte[]> unpushed = new LinkedHashMap<>(2);
 
   private @Nullable Long heartbeatId;
+  private byte[] heartbeatFrame = {};
   private int idleLooks;
   private boolean writtenSinceLook;
 
@@ -105,7 +109,8 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
     this.share = share;
     SocketToken token = new SocketToken(channel, loop, door.doorman());
     reads.onStranger(token::finishNow);
-    this.pulse = new SocketPulse(channel, loop, door.beats(), reads::expectPong);
+    this.pulse = new SocketPulse(channel, loop, door.beats(), this::writeSignals);
+    this.reads = reads;
     this.session = new SocketSession(this, door, token, pulse, admits, reads);
     this.among = door.open();
     this.unparsed = unparsed;
@@ -170,16 +175,29 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
   /** Spares the client its pings. It is then TCP that notices if the client has vanished. */
   void beatUnder(long id) {
     heartbeatId = id;
+    ByteBuf frame = frameOf(id, HEARTBEAT);
+    heartbeatFrame = ByteBufUtil.getBytes(frame);
+    frame.release();
     if (channel instanceof EpollSocketChannel it) {
       it.config().setTcpUserTimeout(UNACKNOWLEDGED_MS);
     }
   }
 
-  /** For the caller to flush. */
-  void writeHeartbeat() {
-    if (heartbeatId != null) {
-      write(heartbeatId, HEARTBEAT);
+  /** These are most of what an idle player costs, so they are one buffer, and ready-made. */
+  private void writeSignals(boolean ping, byte number, boolean heartbeat) {
+    if (closing) {
+      return;
     }
+    ByteBuf frames = wire.alloc().ioBuffer(PING_BYTES + heartbeatFrame.length);
+    if (ping) {
+      reads.expectPong();
+      frames.writeShort(PING_OF_ONE_BYTE).writeByte(number);
+    }
+    if (heartbeat) {
+      frames.writeBytes(heartbeatFrame);
+      writtenSinceLook = true;
+    }
+    wire.write(frames, wire.voidPromise());
   }
 
   /** Gives a silent socket its heartbeat, or closes it in the end. */
@@ -285,13 +303,16 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
 
   private void write(long id, byte[] object) {
     if (!closing && channel.isOpen()) {
-      byte[] start = ("{\"id\":" + id + ",").getBytes(StandardCharsets.US_ASCII);
-      ByteBuf frame = textFrame(start.length + object.length - 1);
-      frame.writeBytes(start).writeBytes(object, 1, object.length - 1);
-      wire.write(frame, wire.voidPromise());
+      wire.write(frameOf(id, object), wire.voidPromise());
       writtenSinceLook = true;
       pulse.wroteMessage(object.length);
     }
+  }
+
+  private ByteBuf frameOf(long id, byte[] object) {
+    byte[] start = ("{\"id\":" + id + ",").getBytes(StandardCharsets.US_ASCII);
+    ByteBuf frame = textFrame(start.length + object.length - 1);
+    return frame.writeBytes(start).writeBytes(object, 1, object.length - 1);
   }
 
   /** The header of a frame of RFC 6455, with room for its text. Netty's encoder would copy that. */

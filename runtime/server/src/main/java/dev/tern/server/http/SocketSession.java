@@ -248,7 +248,7 @@ final class SocketSession {
     heartbeatId.ifPresent(socket::beatUnder);
     long heartbeatMs = Math.clamp(askedMs.orElse(0), LEAST_HEARTBEAT_MS, OpenSockets.LOOK_EVERY_MS);
     if (askedMs.isPresent()) {
-      pulse.breakSilences(heartbeatMs, () -> openCount() > 0, socket::writeHeartbeat);
+      pulse.breakSilences(heartbeatMs, () -> openCount() > 0);
     }
     if (door.actors().hasPresence()) {
       pulse.beginMarking();
@@ -355,7 +355,6 @@ final class SocketSession {
     }
     openCalls++;
     unanswered++;
-    pulse.owe();
     Topology topology = door.gateway().routes().topology();
     start.accept(
         answer -> {
@@ -363,7 +362,11 @@ final class SocketSession {
           door.budget().requests().release(heldBytes[0]);
           heldBytes[0] = 0;
           boolean verdictFollows = answer instanceof Answer.Tentative it && it.receipt() != null;
-          openCalls -= verdictFollows ? 0 : 1;
+          if (verdictFollows) {
+            pulse.owe();
+          } else {
+            openCalls--;
+          }
           if (isFirst) {
             reply.givenUp = reply.answered;
             first.accept(

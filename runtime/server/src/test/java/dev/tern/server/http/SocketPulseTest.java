@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.core.caller.OpenWatch;
 import dev.tern.core.port.Loop;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
 import java.util.ArrayList;
@@ -19,7 +20,7 @@ final class SocketPulseTest {
   private final EmbeddedChannel channel = new EmbeddedChannel();
   private final OneTimerLoop loop = new OneTimerLoop();
   private final BeatRounds rounds = new BeatRounds(loop);
-  private final SocketPulse pulse = new SocketPulse(channel, loop, rounds, () -> {});
+  private final SocketPulse pulse = new SocketPulse(channel, loop, rounds, signalsTo(channel));
   private final List<Long> signsMs = new ArrayList<>();
 
   SocketPulseTest() {
@@ -149,7 +150,7 @@ final class SocketPulseTest {
   @Test
   void aHeartbeatLeavesWithEachPingAndOnlyWhileSomethingIsOwed() {
     boolean[] owes = {true};
-    pulse.breakSilences(3500, () -> owes[0], () -> channel.write("heartbeat"));
+    pulse.breakSilences(3500, () -> owes[0]);
     pulse.owe();
     loop.runTimer(2);
     assertThat(channel.outboundMessages()).containsExactly("heartbeat", "heartbeat");
@@ -185,9 +186,20 @@ final class SocketPulseTest {
   void anApplicationWithoutPresenceSendsNoMarkers() {
     EmbeddedChannel unpinged = new EmbeddedChannel();
 
-    new SocketPulse(unpinged, loop, rounds, () -> {}).wroteMessage(1 << 20);
+    new SocketPulse(unpinged, loop, rounds, signalsTo(unpinged)).wroteMessage(1 << 20);
 
     assertThat(unpinged.flushOutbound().outboundMessages()).isEmpty();
+  }
+
+  private static SocketPulse.Signals signalsTo(EmbeddedChannel client) {
+    return (ping, number, heartbeat) -> {
+      if (ping) {
+        client.write(new PingWebSocketFrame(Unpooled.wrappedBuffer(new byte[] {number})));
+      }
+      if (heartbeat) {
+        client.write("heartbeat");
+      }
+    };
   }
 
   private void push(int messages, int bytes) {
