@@ -151,3 +151,8 @@ Then one region took 120,000 calls a second, with a twenty-fifth of the actors a
 - Leaving slow machines never settled: 10 to 15 shards moved each second.
 - The generator's lag was its machine's steal. Its p99 was 5 ms with 0.4 cores stolen, and 31 ms with 1.6.
 - The machines' kernels do not poll before they halt. We left that as their owner set it.
+
+## The fourth question
+
+An update now takes [two round trips](commit-hops.md) where a region has a group for each node, and a standby whose holder lacks disk counts as away. At full size, are updates then as punctual as the control,
+do all verdicts arrive, and what do three times as many groups cost? Singapore keeps three groups, for comparison.
