@@ -36,7 +36,7 @@ public record Leftovers(IntFunction<List<? extends LogSpans>> logs) {
                     name + " has no standby that could take what its disks hold.");
               }
               return ShardSweep.together(
-                  IntStream.range(0, region.standby().groups()).boxed().toList(),
+                  IntStream.range(0, region.standby().allGroups()).boxed().toList(),
                   group -> ship(envoy, region, sites.link(topology, region), group));
             })
         .thenApply(each -> each.stream().mapToLong(it -> it).sum());

@@ -62,7 +62,7 @@ public final class Standbys {
   /** Whether each of its store groups commits, and is known not to have gone back. */
   private static CompletableFuture<Boolean> serves(
       RecoveryClient envoy, Topology.Region region, long untilMs) {
-    int groups = region.standby().groups();
+    int groups = region.standby().allGroups();
     List<Integer> shards =
         IntStream.range(0, groups)
             .flatMap(

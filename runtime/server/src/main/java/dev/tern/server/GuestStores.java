@@ -1,5 +1,7 @@
 package dev.tern.server;
 
+import dev.tern.store.raft.node.ReplicaPurge;
+
 import dev.tern.api.spi.Answer;
 import dev.tern.core.directory.Standby;
 import dev.tern.core.directory.Topology;
@@ -179,7 +181,7 @@ final class GuestStores implements GuestDesk, AutoCloseable {
           && guest.store() instanceof StoreNode store)) {
         all.add(
             CompletableFuture.completedFuture(
-                new PurgeProgress("has " + folder + ", which does not run", List.of(), 0)));
+                PurgeProgress.waitingFor("has " + folder + ", which does not run")));
       } else if (topology.gone(id.region())) {
         if (lingersSinceNanos.get(id) instanceof Long since
             && System.nanoTime() - since > LEAST_LINGER.toNanos()) {
@@ -187,14 +189,14 @@ final class GuestStores implements GuestDesk, AutoCloseable {
         }
         all.add(
             CompletableFuture.completedFuture(
-                new PurgeProgress("has " + folder + ", of a region that has gone", List.of(), 0)));
+                PurgeProgress.waitingFor("has " + folder + ", of a region that has gone")));
       } else if (guest.whole() == null) {
         boolean spare =
             Objects.requireNonNull(topology.region(id.region())).standby().spare() == region;
-        Map<Integer, Long> marks = spare ? order.positions() : order.marks();
-        if (!marks.isEmpty()) {
-          all.add(
-              store.purge(order.shard(), marks.getOrDefault(id.region(), Long.MAX_VALUE), spare));
+        if (spare && !order.positions().isEmpty()) {
+          all.add(store.purgeAsSpare(order.positions().getOrDefault(id.region(), Map.of(0, ReplicaPurge.NO_MARK))));
+        } else if (!spare && !order.marks().isEmpty()) {
+          all.add(store.purge(order.shard(), order.marks().getOrDefault(id.region(), ReplicaPurge.NO_MARK), true));
         }
       }
     }

@@ -75,6 +75,7 @@ final class NodeOperations implements OperatorApi {
             first.endpoint(),
             first.routes(),
             parts::replicas,
+            () -> parts.store() instanceof StoreNode store ? store.openGroups() : 0,
             this::disk,
             standby.agent()::progress,
             guests::problems,

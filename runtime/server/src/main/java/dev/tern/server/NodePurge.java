@@ -1,5 +1,7 @@
 package dev.tern.server;
 
+import dev.tern.store.raft.node.ReplicaPurge;
+
 import dev.tern.core.directory.SiteDuties;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Address;
@@ -30,7 +32,7 @@ record NodePurge(NodeConfig config, NodeComponents parts, GuestStores guests) {
     List<CompletableFuture<PurgeProgress>> all = new ArrayList<>();
     all.add(
         parts.store() instanceof StoreNode store && config.store().postgresUrl() == null
-            ? store.purge(order.shard(), order.marks().getOrDefault(region, Long.MAX_VALUE), false)
+            ? store.purge(order.shard(), order.marks().getOrDefault(region, ReplicaPurge.NO_MARK), false)
             : CompletableFuture.completedFuture(PurgeProgress.NO_REPLICA));
     try {
       all.addAll(guests.purge(order));
@@ -64,8 +66,8 @@ record NodePurge(NodeConfig config, NodeComponents parts, GuestStores guests) {
             .flatMap(it -> it.members().stream())
             .map(it -> new Address(config.region(), it.host(), it.port(), 0))
             .toList();
-    long position = stores.getFirst().position();
+    Map<Integer, Long> positions = stores.getFirst().positions();
     return new PurgeReport(
-        config.address(), left, members, position == 0 ? Map.of() : Map.of(region, position));
+        config.address(), left, members, positions.isEmpty() ? Map.of() : Map.of(region, positions));
   }
 }

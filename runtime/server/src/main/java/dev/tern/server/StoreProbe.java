@@ -50,8 +50,8 @@ final class StoreProbe {
     round = fresh;
     beganAtMs = loop.millis();
     anyFailed = false;
-    unanswered = store.groups();
-    for (int group = 0; group < store.groups(); group++) {
+    unanswered = store.openGroups();
+    for (int group = 0; group < store.openGroups(); group++) {
       check(group, fresh);
     }
     loop.scheduleMs(PATIENCE_MS, () -> fresh.complete(slow && !anyFailed));
@@ -65,10 +65,10 @@ final class StoreProbe {
   /** No shard has the epoch of this batch, so the store answers that it is stale. */
   private void check(int group, CompletableFuture<Boolean> outcome) {
     Output batch = new Output(16);
-    int shard = Math.ceilDiv(group * Limits.SHARDS, store.groups());
+    int shard = Math.ceilDiv(group * Limits.SHARDS, store.openGroups());
     Commit.addBatch(batch, shard, Store.DECLINED, 0, new Output(0));
     store.commit(
-        group,
+        store.groupOf(shard),
         new Commit(batch.toBytes()),
         result -> {
           anyFailed |= !(result instanceof Result.Ok);

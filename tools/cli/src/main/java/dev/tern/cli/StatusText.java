@@ -1,5 +1,7 @@
 package dev.tern.cli;
 
+import dev.tern.store.raft.wire.GroupView;
+
 import dev.tern.server.sight.ClusterOverview;
 import dev.tern.server.sight.StandbySummary;
 import java.util.ArrayList;
@@ -15,6 +17,9 @@ final class StatusText {
   private static final List<String> HEADINGS =
       List.of("region", "ready", "calls/s", "refused/s", "p99 ms", "commit ms", "backlog", "links");
 
+  private static final String DIRECTORY = GroupView.nameOf(GroupView.DIRECTORY);
+  private static final int MOST_NAMES = 8;
+
   private StatusText() {}
 
   static List<String> of(ClusterOverview overview) {
@@ -23,9 +28,10 @@ final class StatusText {
             .toList();
     List<String> lines = new ArrayList<>(align(rows));
     lines.add("");
-    List<String> standbys = StandbySummary.describe(overview.regions());
-    if (!standbys.isEmpty()) {
-      lines.addAll(standbys);
+    List<String> notes = new ArrayList<>(StandbySummary.describe(overview.regions()));
+    overview.regions().forEach(it -> notes.addAll(storesNothing(it)));
+    if (!notes.isEmpty()) {
+      lines.addAll(notes);
       lines.add("");
     }
     overview
@@ -47,6 +53,25 @@ final class StatusText {
             + overview.node()
             + ".");
     return lines;
+  }
+
+  /** That is no fault: a node may only host, or be one too few for the groups to double. */
+  private static List<String> storesNothing(ClusterOverview.Region region) {
+    if (!(region.report() instanceof ClusterOverview.Report report) || report.storeGroups() == 0) {
+      return List.of();
+    }
+    List<String> idle =
+        report.nodes().stream()
+            .filter(it -> it.state() == ClusterOverview.Node.State.READY)
+            .filter(it -> it.replicas().stream().allMatch(own -> own.group().equals(DIRECTORY)))
+            .map(ClusterOverview.Node::name)
+            .toList();
+    String more = idle.size() > MOST_NAMES ? ", and " + (idle.size() - MOST_NAMES) + " more" : "";
+    return idle.isEmpty()
+        ? List.of()
+        : List.of(
+            "%s has %d store %s, and no shard is stored on %s%s."
+                .formatted(region.name(), report.storeGroups(), report.storeGroups() == 1 ? "group" : "groups", idle.stream().limit(MOST_NAMES).collect(Collectors.joining(", ")), more));
   }
 
   private static List<String> row(ClusterOverview.Region region) {

@@ -1,5 +1,9 @@
 package dev.tern.simulator;
 
+import dev.tern.simulator.store.GrowthSimulation;
+import dev.tern.testkit.world.World;
+import java.util.List;
+
 import dev.tern.simulator.recovery.RecoverySimulation;
 import dev.tern.simulator.rollback.RollbackSimulation;
 import dev.tern.simulator.standby.BackupSimulation;
@@ -54,7 +58,13 @@ public enum SeedKind {
   ROOMS(0, RoomSimulation::run),
 
   /** The directory of three regions of three nodes, which lose machines and disks. Ask for it. */
-  DIRECTORY(0, DirectorySimulation::run);
+  DIRECTORY(0, DirectorySimulation::run),
+
+  /**
+   * Stores that add groups. An even seed has the replicated store. An odd one has hosts, and is one
+   * of the other kinds on simulated stores that grow. Ask for it.
+   */
+  GROWTH(0, SeedKind::growth);
 
   /** A prime, so that a kind may still choose by whether its seed is even, or a multiple of 3. */
   private static final int CYCLE = 23;
@@ -87,6 +97,15 @@ public enum SeedKind {
   /** Runs one seed. A trace, if there is one, gets a line for all that happens. */
   public SeedReport run(long seed, @Nullable Consumer<String> trace) {
     return runner.run(seed, trace);
+  }
+
+  private static SeedReport growth(long seed, @Nullable Consumer<String> trace) {
+    if (seed % 2 == 0) {
+      return GrowthSimulation.run(seed, trace);
+    }
+    List<SeedKind> kinds = List.of(CALLS, RECOVERY, UPGRADES, ROLLBACKS, STANDBYS, MIXED, BACKUPS);
+    SeedReport report = kinds.get(Math.floorMod(seed / 2, kinds.size())).run(seed / 2 | World.GROWING, trace);
+    return new SeedReport(seed, report.failure(), report.digest(), report.virtualMs(), report.turns(), report.counters());
   }
 
   private static SeedReport calls(long seed, @Nullable Consumer<String> trace) {

@@ -92,7 +92,7 @@ final class Coordinator {
     this.clearance = parts.clearance();
     this.systemShard = new SystemShard(loop, clock, parts.store());
     this.roll = new FailureDetector(clock);
-    this.balancer = new Balancer(roll::condition, parts.store()::groups);
+    this.balancer = new Balancer(roll::condition, parts.store()::openGroups);
     this.stallJudge = new StallDetector(clock, parts.store(), roll);
     this.registrar = new TopologyUpdater(clock, parts, roll, gate);
     this.startedAtMs = clock.nowMs();

@@ -72,14 +72,15 @@ final class StallDetector {
 
   private void probe() {
     long startMs = clock.nowMs();
-    int groups = store.groups();
+    int groups = store.openGroups();
     nextProbeAtMs = startMs + PROBE_GAP_MS;
     probesOut = groups;
     for (int group = 0; group < groups; group++) {
       // With no writes a batch changes nothing, whatever its epoch, but it takes a commit's path.
       Output commit = new Output();
-      Commit.addBatch(commit, Math.ceilDiv(group * Limits.SHARDS, groups), 1, 0, new Output(0));
-      store.commit(group, new Commit(commit.toBytes()), result -> probed(startMs, result));
+      int shard = Math.ceilDiv(group * Limits.SHARDS, groups);
+      Commit.addBatch(commit, shard, 1, 0, new Output(0));
+      store.commit(store.groupOf(shard), new Commit(commit.toBytes()), result -> probed(startMs, result));
     }
   }
 

@@ -15,7 +15,7 @@ import dev.tern.core.store.LogVector;
  *     need wait for an earlier term, since no promotion can rest on one.
  * @param revision the same number as a term begins, and then rises whenever holders are added or
  *     succeeded, which excuses nothing
- * @param groups of the region's store, or 0 before it has had a standby
+ * @param groups that the region's store was founded with, or 0 before it has had a standby
  * @param region the standby, which keeps a whole copy, or 0
  * @param spare the region that keeps what the standby is late to take, or 0
  * @param hasSpare whether the spare's guest store has been seen to run. Until then it is sent no
@@ -24,6 +24,8 @@ import dev.tern.core.store.LogVector;
  *     it is the standby, only the spare is to go.
  * @param siteTerm how often the region has been promoted
  * @param site the region on whose machines it has run since, or 0 if it is at home
+ * @param grownTo how many groups the store may put shards in, or 0 if only those that it was founded
+ *     with. It is kept with standbys off too, so that no term begins without one of them.
  */
 public record Standby(
     Phase phase,
@@ -39,12 +41,16 @@ public record Standby(
     int siteTerm,
     int site,
     long siteSince,
-    Lease lease) {
+    Lease lease,
+    int grownTo) {
   public static final Standby NEVER =
-      new Standby(Phase.OFF, 0, 0, 0, 0, 0, 0, 0, false, 0, 0, 0, 0, Lease.NONE);
+      new Standby(Phase.OFF, 0, 0, 0, 0, 0, 0, 0, false, 0, 0, 0, 0, Lease.NONE, 0);
 
   /** Added to a stored phase. Disk format 6 lacks it, and three of the components. */
   private static final int REVISED = 64;
+
+  /** Added to a stored phase if {@link #grownTo} follows. */
+  private static final int GROWN = 32;
 
   /** Within a term it only moves forward. Ordinals are stored. */
   public enum Phase {
@@ -121,7 +127,8 @@ public record Standby(
         siteTerm,
         site,
         siteSince,
-        lease);
+        lease,
+        grownTo);
   }
 
   /** The next revision, with another successor or none. One region keeps only one guest store. */
@@ -146,6 +153,17 @@ public record Standby(
     return revised(region, spare, spareSince, true, 0);
   }
 
+  /** The next revision of a plan that has no successor, in which the store has more groups. */
+  public Standby withGroups(int count) {
+    Check.that(successor == 0 && count > grownTo, "groups are only added, and in no succession");
+    return new Standby(phase, term, revision + 1, groups, region, regionSince, spare, spareSince, hasSpare, 0, siteTerm, site, siteSince, lease, count);
+  }
+
+  /** How many groups a promotion needs, or 0 if that is not known yet. */
+  public int allGroups() {
+    return Math.max(groups, grownTo);
+  }
+
   private Standby revised(
       int nextRegion, int nextSpare, long nextSpareSince, boolean spareRuns, int nextSuccessor) {
     return new Standby(
@@ -162,7 +180,8 @@ public record Standby(
         siteTerm,
         site,
         siteSince,
-        lease);
+        lease,
+        grownTo);
   }
 
   /** The vector that needs no entry, and only this revision. */
@@ -207,7 +226,8 @@ public record Standby(
         siteTerm,
         site,
         siteSince,
-        nextLease);
+        nextLease,
+        grownTo);
   }
 
   /** The region runs where its standby was, and will choose another. */
@@ -226,7 +246,8 @@ public record Standby(
         siteTerm + 1,
         region,
         regionSince,
-        lease);
+        lease,
+        grownTo);
   }
 
   /** Since which revision a region has been the standby, the spare or the successor, or else 0. */
@@ -253,7 +274,7 @@ public record Standby(
 
   static Standby read(Input in) {
     int tag = in.readByte();
-    int phase = tag & ~REVISED;
+    int phase = tag & ~(REVISED | GROWN);
     if (phase < 0 || phase >= Phase.values().length) {
       throw new Malformed("unknown phase of a standby");
     }
@@ -277,14 +298,19 @@ public record Standby(
         in.readVarInt(),
         in.readVarInt(),
         in.readVarLong(),
-        Lease.read(in));
+        Lease.read(in),
+        (tag & GROWN) == 0 ? 0 : in.readVarInt());
   }
 
   void write(Output out) {
-    out.writeByte(phase.ordinal() + REVISED).writeVarLong(term).writeVarLong(revision);
+    out.writeByte(phase.ordinal() + REVISED + (grownTo == 0 ? 0 : GROWN));
+    out.writeVarLong(term).writeVarLong(revision);
     out.writeVarLong(groups).writeVarLong(region).writeVarLong(regionSince);
     out.writeVarLong(spare).writeVarLong(spareSince).writeBoolean(hasSpare).writeVarLong(successor);
     out.writeVarLong(siteTerm).writeVarLong(site).writeVarLong(siteSince);
     lease.write(out);
+    if (grownTo != 0) {
+      out.writeVarLong(grownTo);
+    }
   }
 }

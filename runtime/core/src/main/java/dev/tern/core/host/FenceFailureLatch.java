@@ -37,7 +37,7 @@ final class FenceFailureLatch {
     Commit.addBatch(batch, shard, 1, 0, new Output(0));
     Store store = context.store();
     store.commit(
-        Store.groupOf(shard, store.groups()),
+        store.groupOf(shard),
         new Commit(batch.toBytes()),
         result -> {
           if (result instanceof Result.Failed) {

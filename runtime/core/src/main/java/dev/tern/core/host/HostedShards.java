@@ -1,5 +1,8 @@
 package dev.tern.core.host;
 
+import java.util.ArrayList;
+import java.util.List;
+
 import dev.tern.core.Limits;
 import dev.tern.core.shard.CommitPipeline;
 import dev.tern.core.shard.HostContext;
@@ -27,7 +30,7 @@ final class HostedShards {
   private final HostContext context;
   private final HostSettings settings;
   private final ShardLifecycle.Landlord landlord;
-  private final CommitPipeline[] lanes;
+  private final List<CommitPipeline> lanes = new ArrayList<>();
   private final FenceFailureLatch doubt;
   private final @Nullable ShardLifecycle[] slots = new ShardLifecycle[Limits.SHARDS];
 
@@ -44,12 +47,14 @@ final class HostedShards {
     this.settings = settings;
     this.landlord = landlord;
     this.doubt = new FenceFailureLatch(context);
-    this.lanes = new CommitPipeline[context.store().groups()];
-    Arrays.setAll(
-        lanes,
-        group ->
-            new CommitPipeline(
-                context, group, settings.commitIntervalNanos(), settings.longIntervalNanos()));
+    laneOf(context.store().groups() - 1);
+  }
+
+  private CommitPipeline laneOf(int group) {
+    while (lanes.size() <= group) {
+      lanes.add(new CommitPipeline(context, lanes.size(), settings.commitIntervalNanos(), settings.longIntervalNanos()));
+    }
+    return lanes.get(group);
   }
 
   ShardLifecycle at(int shard) {
@@ -58,7 +63,7 @@ final class HostedShards {
       slot =
           new ShardLifecycle(
               context,
-              lanes[Store.groupOf(shard, lanes.length)],
+              this::laneOf,
               shard,
               landlord,
               () -> knownReady[shard] = false);
@@ -98,13 +103,13 @@ final class HostedShards {
   boolean stalled() {
     long nowMs = context.loop().millis();
     return doubt.raised()
-        || Arrays.stream(lanes).anyMatch(CommitPipeline::stalled)
+        || lanes.stream().anyMatch(CommitPipeline::stalled)
         || anyStalled(nowMs);
   }
 
   /** How long the oldest commit in flight has taken so far. */
   long unansweredMs() {
-    return Arrays.stream(lanes).mapToLong(CommitPipeline::unansweredMs).max().orElse(0);
+    return lanes.stream().mapToLong(CommitPipeline::unansweredMs).max().orElse(0);
   }
 
   private boolean anyStalled(long nowMs) {

@@ -1,5 +1,7 @@
 package dev.tern.core.host;
 
+import java.util.function.IntFunction;
+
 import dev.tern.core.Check;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.port.Result;
@@ -46,7 +48,7 @@ final class ShardLifecycle {
   private record Early(long untilMs, Consumer<@Nullable OpenShard> turn) {}
 
   private final HostContext context;
-  private final CommitPipeline pipeline;
+  private final IntFunction<CommitPipeline> pipelines;
   private final int number;
   private final Landlord landlord;
   private final Runnable onStopServing;
@@ -76,12 +78,12 @@ final class ShardLifecycle {
 
   ShardLifecycle(
       HostContext context,
-      CommitPipeline pipeline,
+      IntFunction<CommitPipeline> pipelines,
       int number,
       Landlord landlord,
       Runnable onStopServing) {
     this.context = context;
-    this.pipeline = pipeline;
+    this.pipelines = pipelines;
     this.number = number;
     this.landlord = landlord;
     this.onStopServing = onStopServing;
@@ -197,7 +199,7 @@ final class ShardLifecycle {
     if (!wanted) {
       return;
     }
-    Shard opening = new Shard(context, pipeline, number, fence, this::close);
+    Shard opening = new Shard(context, pipelines, number, fence, this::close);
     shard = opening;
     fencedIn = used;
     if (fence.epoch() > 1 && context.leaseMs() > 0) {

@@ -33,7 +33,7 @@ record ShardLoad(
       case Result.Ok<Store.Fence> it ->
           host.store()
               .commit(
-                  Store.groupOf(shard, host.store().groups()),
+                  host.store().groupOf(shard),
                   commitUnder(it.value().epoch()),
                   this::end);
     }

@@ -52,6 +52,7 @@ public final class CommitPipeline {
   private long openBytes;
   private int openVerdictBytes;
   private long sealed;
+  private long confirmed;
   private long lastSealNanos;
   private long typicalNanos;
   private long lastTookNanos;
@@ -157,6 +158,15 @@ public final class CommitPipeline {
   /** Counts the commits sealed so far, and so names the one now open. */
   long openCommit() {
     return sealed;
+  }
+
+  /** Whether a commit that {@link #openCommit} once named has been confirmed. */
+  boolean hasConfirmed(long commit) {
+    return commit < confirmed;
+  }
+
+  int group() {
+    return group;
   }
 
   LoadQueue loads() {
@@ -375,6 +385,7 @@ public final class CommitPipeline {
   }
 
   private void confirm(Flight flight) {
+    confirmed = flights.isEmpty() ? sealed : flights.element().number;
     giveBack(flight.commit.bytes().length, flight.shards);
     if (flight.verdictBytes > 0) {
       verdicts.confirmed(flight.verdictBytes, host.loop().millis());
@@ -424,6 +435,7 @@ public final class CommitPipeline {
 
   /** A commit or fence check on its way. */
   private final class Flight {
+    final long number = sealed - 1;
     final long sealedNanos = lastSealNanos;
     final Commit commit;
     final boolean writes;

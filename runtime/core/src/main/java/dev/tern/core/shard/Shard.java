@@ -1,5 +1,7 @@
 package dev.tern.core.shard;
 
+import java.util.function.IntFunction;
+
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
@@ -34,7 +36,7 @@ public final class Shard {
   private static final int MAX_BATCH_BYTES = Limits.MESSAGE_BYTES - (6 << 20);
 
   private final HostContext host;
-  private final CommitPipeline pipeline;
+  private final PipelineChoice pipeline;
   private final int number;
   private final long epoch;
   private final Consumer<Shard> onLost;
@@ -54,7 +56,6 @@ public final class Shard {
   private Output writes = new Output();
   private boolean touched;
   private PendingWork.@Nullable Postponed lateCommit;
-  private long joinedCheck = -1;
   private long sealedSequence;
   private boolean sealedWrites;
   private long confirmedSequence;
@@ -71,13 +72,13 @@ public final class Shard {
    */
   public Shard(
       HostContext host,
-      CommitPipeline pipeline,
+      IntFunction<CommitPipeline> pipelines,
       int number,
       Store.Fence fence,
       Consumer<Shard> onLost) {
     Check.that(fence.epoch() != Store.DECLINED, "a shard was opened without an epoch");
     this.host = host;
-    this.pipeline = pipeline;
+    this.pipeline = new PipelineChoice(host.store(), number, pipelines);
     this.number = number;
     this.epoch = fence.epoch();
     this.onLost = onLost;
@@ -204,12 +205,12 @@ public final class Shard {
   }
 
   public CommitPipeline pipeline() {
-    return pipeline;
+    return touched ? pipeline.current() : pipeline.follow();
   }
 
   /** Null if the store is keeping up; otherwise the refusal for work that needs it. */
   public Answer.@Nullable Refused storeTrouble() {
-    return pipeline.stalled() ? StoreRefusals.SILENT : backlog();
+    return pipeline().stalled() ? StoreRefusals.SILENT : backlog();
   }
 
   /** Null unless an actor that is not in memory should stay unloaded for now. */
@@ -273,7 +274,7 @@ public final class Shard {
     }
     Commit.addWrite(writes, operation, key, value, valueLength);
     touch();
-    pipeline.grew(key.length + valueLength);
+    pipeline().grew(key.length + valueLength);
   }
 
   /** Counts bytes that will join the open batch as it is sealed, if there is room for them. */
@@ -284,13 +285,13 @@ public final class Shard {
       return false;
     }
     touch();
-    pipeline.grew(bytes);
+    pipeline().grew(bytes);
     return true;
   }
 
   /** Names the commit that writes now go into. */
   public long openCommit() {
-    return pipeline.openCommit();
+    return pipeline().openCommit() + pipeline.commitOffset();
   }
 
   /**
@@ -306,25 +307,23 @@ public final class Shard {
    * some time after now. If the shard is lost first, the output never runs.
    */
   public void afterCommit(Runnable output) {
-    pipeline.hold(this, output);
+    pipeline().hold(this, output);
     touch();
   }
 
   /** As {@link #afterCommit}, for an output that need not wait for what is still unconfirmed. */
   public void afterCheck(Runnable output) {
-    pipeline.holdRead(this, output);
+    pipeline().holdRead(this, output);
   }
 
   /** Runs a turn once the outputs that are now held, at either gate, have had their chance. */
   public void afterOutputs(Runnable turn) {
-    afterCommit(pipeline.awaitsCheck(joinedCheck) ? () -> afterCheck(turn) : turn);
+    afterCommit(pipeline.awaitsCheck() ? () -> afterCheck(turn) : turn);
   }
 
   /** Returns false if the shard is in that check already. */
   boolean joinCheck(long check) {
-    boolean joins = joinedCheck != check;
-    joinedCheck = check;
-    return joins;
+    return pipeline.joinCheck(check);
   }
 
   /** Sends a message to this shard's owner in a region. It waits for no commit. */
@@ -365,7 +364,7 @@ public final class Shard {
           host.stats().add(HostStats.Event.READ_SLOW, host.loop().nanos() > slowFromNanos ? 1 : 0);
           host.reads().ended(() -> resume(result, then, () -> read(key, then)));
         };
-    pipeline.loads().add(place, answer -> host.store().read(mark(), key, answer), done);
+    pipeline().loads().add(place, answer -> host.store().read(mark(), key, answer), done);
   }
 
   /** Scans what is confirmed in {@code [from, to)}, trying for as long as the shard is held. */
@@ -385,7 +384,7 @@ public final class Shard {
   public void scanInTurn(byte[] from, byte[] to, int maxBytes, Consumer<Store.Page> then) {
     Consumer<Result<Store.Page>> done =
         result -> resume(result, then, () -> scanInTurn(from, to, maxBytes, then));
-    pipeline.scans().add(answer -> host.store().scan(mark(), from, to, maxBytes, answer), done);
+    pipeline().scans().add(answer -> host.store().scan(mark(), from, to, maxBytes, answer), done);
   }
 
   public StoppedRuns stoppedRuns() {
@@ -508,12 +507,12 @@ public final class Shard {
   /** Has the open commit check this epoch, even if it writes nothing here. */
   void touch() {
     if (!touched) {
+      pipeline.joinOpenCommit().touch(this);
       touched = true;
       if (lateCommit != null) {
         lateCommit.cancel();
         lateCommit = null;
       }
-      pipeline.touch(this);
     }
   }
 

@@ -37,7 +37,7 @@ final class ColdStartHold {
 
   private boolean othersAreSound() {
     LogVector known = stored.get();
-    return IntStream.range(0, group.plan().groups())
+    return IntStream.range(0, group.plan().allGroups())
         .allMatch(it -> it == group.number() || known.position(it) > 0);
   }
 }

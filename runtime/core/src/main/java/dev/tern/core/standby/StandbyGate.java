@@ -241,7 +241,7 @@ public final class StandbyGate {
     }
     early++;
     List<Integer> groups =
-        IntStream.range(0, store.groups())
+        IntStream.range(0, needs.size())
             .filter(it -> stored.position(it) < needs.position(it))
             .boxed()
             .toList();
@@ -314,7 +314,7 @@ public final class StandbyGate {
     }
     // The store has met this term, so the directory has excused the earlier ones.
     stored = stored.merge(LogVector.startOf(wanted.term()));
-    for (int group = 0; group < store.groups(); group++) {
+    for (int group = 0; group < wanted.size(); group++) {
       if (!polling.get(group) && stored.position(group) < wanted.position(group)) {
         int asked = group;
         LogVector known = stored;

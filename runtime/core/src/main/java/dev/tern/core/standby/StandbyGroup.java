@@ -56,8 +56,10 @@ public record StandbyGroup(Rows rows) {
     /**
      * Ends the epoch of each of the group's shards, fenced or not, raises it by {@link
      * #EPOCHS_SKIPPED}, forgets its assignment, and takes a new cold start's id.
+     *
+     * @param groups how many the promoted store has
      */
-    void takeOver();
+    void takeOver(int groups);
   }
 
   public StandbyReply apply(StandbyRequest request) {
@@ -94,6 +96,19 @@ public record StandbyGroup(Rows rows) {
     rows.clear();
     rows.put(StandbyHeader.EMPTY.as(Role.EMPTY, false, term));
     return true;
+  }
+
+  /**
+   * Makes a promoted store's own of a group that was not in the cut. It has no shard, but the old
+   * site may have shipped it, and may still try.
+   */
+  public void adopt() {
+    StandbyHeader was = rows.header();
+    if (was.role() != Role.PROMOTED) {
+      rows.clear();
+      rows.takeOver(0);
+      rows.put(StandbyHeader.EMPTY.as(Role.PROMOTED, true, was.term()));
+    }
   }
 
   /** Whether a fill has begun under this term and not ended. The store tells two such apart. */
@@ -210,7 +225,7 @@ public record StandbyGroup(Rows rows) {
       return next;
     }
     release(next.settled(), next.through().position());
-    rows.takeOver();
+    rows.takeOver(ends.foundedWith(rows.foundingGroups()).size());
     return next.as(Role.PROMOTED, true, next.term());
   }
 

@@ -162,7 +162,7 @@ public final class StandbyKeeper {
       revision = plan.revision();
       heard.clear();
     }
-    for (int group = 0; plan.region() != 0 && group < store.groups(); group++) {
+    for (int group = 0; plan.region() != 0 && group < plan.allGroups(); group++) {
       poll(shipping, group);
     }
     cluster.links().stream()
@@ -200,7 +200,7 @@ public final class StandbyKeeper {
   }
 
   private void advance(LogVector next) {
-    for (int group = 0; group < store.groups(); group++) {
+    for (int group = 0; group < next.size(); group++) {
       if (next.position(group) > stored.position(group)) {
         advancedAtMs.put(group, loop.millis());
       }
@@ -417,7 +417,7 @@ public final class StandbyKeeper {
   }
 
   private boolean all(Predicate<ShippingProgress> test) {
-    return heard.size() == store.groups() && !any(test.negate());
+    return !heard.isEmpty() && heard.size() == gate.plan().allGroups() && !any(test.negate());
   }
 
   private boolean any(Predicate<ShippingProgress> test) {
@@ -441,7 +441,7 @@ public final class StandbyKeeper {
 
   /** If one fails, the next tick starts again. */
   private void commitInEachGroup(int group, Runnable then) {
-    beginning = group < store.groups();
+    beginning = group < gate.plan().allGroups();
     if (!beginning) {
       then.run();
       return;

@@ -153,8 +153,8 @@ public final class StandbyTakeover {
   }
 
   private void inEachGroup(BiConsumer<Integer, Runnable> step, Runnable then) {
-    int[] left = {plan.groups()};
-    for (int group = 0; group < plan.groups(); group++) {
+    int[] left = {plan.allGroups()};
+    for (int group = 0; group < plan.allGroups(); group++) {
       step.accept(
           group,
           () -> {

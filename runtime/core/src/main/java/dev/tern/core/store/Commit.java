@@ -1,5 +1,10 @@
 package dev.tern.core.store;
 
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
+
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 
@@ -61,6 +66,41 @@ public record Commit(byte[] bytes, boolean unhurried) {
   public static void addBatch(Output commit, int shard, long epoch, long sequence, Output writes) {
     commit.writeVarLong(shard).writeVarLong(epoch).writeVarLong(sequence);
     commit.writeBytes(writes.array(), 0, writes.size());
+  }
+
+  /** Deals the batches out by their shards, and leaves out those whose part is negative. */
+  public Map<Integer, Commit> split(IntUnaryOperator partOfShard) {
+    Map<Integer, Output> packed = new TreeMap<>();
+    for (Input in = new Input(bytes); in.remaining() > 0; ) {
+      int start = in.position();
+      int part = partOfShard.applyAsInt(skipBatch(in));
+      if (part >= 0) {
+        packed
+            .computeIfAbsent(part, _ -> new Output())
+            .writeRaw(bytes, start, in.position() - start);
+      }
+    }
+    Map<Integer, Commit> parts = new TreeMap<>();
+    packed.forEach((part, out) -> parts.put(part, new Commit(out.toBytes(), unhurried)));
+    return parts;
+  }
+
+  public boolean allShards(IntPredicate test) {
+    for (Input in = new Input(bytes); in.remaining() > 0; ) {
+      if (!test.test(skipBatch(in))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Returns its shard. */
+  private static int skipBatch(Input in) {
+    int shard = in.readVarInt();
+    in.readVarLong();
+    in.readVarLong();
+    in.skip(in.readCount());
+    return shard;
   }
 
   public void accept(Visitor visitor) {

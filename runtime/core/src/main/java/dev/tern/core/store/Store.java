@@ -70,8 +70,21 @@ public interface Store {
   /** Entries in unsigned key order, and whether the range may hold more after the last. */
   record Page(List<Entry> entries, boolean more) {}
 
-  /** How many independently replicated groups there are. Fixed for the life of the region. */
+  /** How many independently replicated groups the region was founded with. */
   int groups();
+
+  /** How many it has by now, as far as this loop has heard. See {@link GroupLayout}. */
+  default int openGroups() {
+    return groups();
+  }
+
+  /**
+   * The group that is believed to serve a shard. A shard keeps its epoch as it moves, and a request
+   * that is addressed to the wrong group follows it, so a wrong belief costs only time.
+   */
+  default int groupOf(int shard) {
+    return groupOf(shard, groups());
+  }
 
   /**
    * Whether it carries out {@link Commit.Operation#PUT_STAGED}. That is of use where commits share
@@ -104,14 +117,14 @@ public interface Store {
     return null;
   }
 
-  /** Each group holds one run of consecutive shards. */
+  /** Each group holds one run of consecutive shards. This is their order, until the store grows. */
   static int groupOf(int shard, int groups) {
     return shard == SYSTEM_SHARD ? 0 : shard * groups / Limits.SHARDS;
   }
 
   /**
    * Durably raises the shard's epoch and answers with it, or with {@link #DECLINED} if a higher
-   * assignment has fenced it. No epoch is granted twice, and the first is 1.
+   * assignment has fenced it. No epoch is granted twice, and none is 0.
    */
   void fence(int shard, long assignment, Consumer<Result<Fence>> done);
 

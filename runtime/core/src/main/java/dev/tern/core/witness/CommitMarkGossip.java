@@ -163,11 +163,10 @@ public final class CommitMarkGossip implements MarkExchange {
    * learn that their epochs have ended, and so are checked while the other regions are in reach.
    */
   void fencedUnder(Shard shard, long coldStart) {
-    int groups = shard.host().store().groups();
-    int group = Store.groupOf(shard.number(), groups);
+    int group = store.groupOf(shard.number());
     if (cluster.storeTrust().fencedUnder(group, coldStart)) {
       for (int number = 0; number < shards.length; number++) {
-        if (Store.groupOf(number, groups) == group
+        if (store.groupOf(number) == group
             && shards[number] instanceof RollbackDetector it) {
           it.checkEpoch();
         }
@@ -208,9 +207,12 @@ public final class CommitMarkGossip implements MarkExchange {
     return others;
   }
 
-  /** The witnesses of a store group in this region, but for this host. */
+  /**
+   * The witnesses of a store group in this region, but for this host. A later group has those of
+   * the one that it came from, so a shard keeps them whichever group goes back.
+   */
   List<LocalWitness> neighbours(int group) {
-    return group < neighbours.size() ? neighbours.get(group) : List.of();
+    return neighbours.isEmpty() ? List.of() : neighbours.get(group % neighbours.size());
   }
 
   boolean isOnThisNode(LocalWitness witness) {

@@ -61,7 +61,7 @@ final class StoredMarkRounds {
   }
 
   WitnessWait begin(int group, List<Shard> shards, long[] written, int[] stale) {
-    List<LocalWitness> witnesses = apart(group);
+    List<LocalWitness> witnesses = apart(group, shards);
     if (witnesses.isEmpty()) {
       return WitnessWait.NONE;
     }
@@ -117,6 +117,16 @@ final class StoredMarkRounds {
   void regroup() {
     apart.clear();
     List.copyOf(open.values()).forEach(Round::repeat);
+  }
+
+  /** A shard that has just moved may still be in the commits of its last group. */
+  private List<LocalWitness> apart(int group, List<Shard> shards) {
+    List<LocalWitness> found = apart(group);
+    for (int i = 0; store.openGroups() > store.groups() && i < shards.size(); i++) {
+      int own = store.groupOf(shards.get(i).number());
+      found = own == group ? found : found.stream().filter(apart(own)::contains).toList();
+    }
+    return found;
   }
 
   /** The group's witnesses that share a node neither with this host nor with a replica. */
@@ -175,7 +185,7 @@ final class StoredMarkRounds {
     }
 
     void repeat() {
-      List<LocalWitness> witnesses = apart(group);
+      List<LocalWitness> witnesses = apart(group, marks.stream().map(Told::shard).toList());
       // Nothing that waits will run once its shard is closed.
       if (witnesses.isEmpty() || marks.stream().allMatch(it -> it.shard().closed())) {
         end();

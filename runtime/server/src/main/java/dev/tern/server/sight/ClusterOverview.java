@@ -1,5 +1,7 @@
 package dev.tern.server.sight;
 
+import java.util.Map;
+
 import dev.tern.core.cluster.MembershipStatus;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.state.ActorFailures;
@@ -18,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * here are the names in the JSON.
  *
  * @param problems the gravest first; none if all is well
+ * @param storeGroups of each region that has answered, by its name
  */
 public record ClusterOverview(
     String cluster,
@@ -26,7 +29,17 @@ public record ClusterOverview(
     long nowMs,
     List<String> actorTypes,
     List<Problem> problems,
-    List<Region> regions) {
+    List<Region> regions,
+    Map<String, Integer> storeGroups) {
+  static Map<String, Integer> groupsOf(List<Region> regions) {
+    Map<String, Integer> groups = new TreeMap<>();
+    for (Region it : regions) {
+      if (it.report() instanceof Report report) {
+        groups.put(it.name(), report.storeGroups());
+      }
+    }
+    return groups;
+  }
 
   /** How bad a problem is. */
   public enum Severity {

@@ -179,7 +179,7 @@ public final class ClusterStatusService {
         typeNames(),
         Stream.concat(ClusterDiagnosis.of(config.region(), regions).stream(), ofStandbys.stream())
             .toList(),
-        regions);
+        regions, ClusterOverview.groupsOf(regions));
   }
 
   private List<String> typeNames() {

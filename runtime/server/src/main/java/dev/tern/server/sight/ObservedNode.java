@@ -1,5 +1,7 @@
 package dev.tern.server.sight;
 
+import java.util.function.IntSupplier;
+
 import dev.tern.core.cluster.Routes;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.schema.Catalog;
@@ -33,6 +35,7 @@ public record ObservedNode(
     Endpoint routesLoop,
     Routes routes,
     Supplier<Map<String, ReplicaHealth>> replicas,
+    IntSupplier openGroups,
     Supplier<DiskStatus> disk,
     Supplier<Map<Integer, ShippingProgress>> shipping,
     Supplier<List<String>> guestWarnings,

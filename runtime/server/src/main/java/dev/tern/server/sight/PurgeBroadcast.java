@@ -16,15 +16,15 @@ import java.util.function.Function;
 public final class PurgeBroadcast {
   /**
    * @param marks the erasure mark of each region, by its id
-   * @param positions where their logs had passed those marks, or none to leave the spares out
+   * @param positions by region and then by group, where the logs had passed those marks, or none to leave the spares out
    */
-  public record PurgeOrder(int shard, Map<Integer, Long> marks, Map<Integer, Long> positions) {}
+  public record PurgeOrder(int shard, Map<Integer, Long> marks, Map<Integer, Map<Integer, Long>> positions) {}
 
   /** One node's answer. {@code members} are the nodes that must answer too. */
   public record PurgeReport(
-      Address node, List<String> left, List<Address> members, Map<Integer, Long> positions) {}
+      Address node, List<String> left, List<Address> members, Map<Integer, Map<Integer, Long>> positions) {}
 
-  private record RegionPurge(List<String> left, Map<Integer, Long> positions) {}
+  private record RegionPurge(List<String> left, Map<Integer, Map<Integer, Long>> positions) {}
 
   private static final StatusRpc.Topic<PurgeOrder, RegionPurge> TO_REGION =
       new StatusRpc.Topic<>(60, PurgeOrder.class, RegionPurge.class);
@@ -66,7 +66,7 @@ public final class PurgeBroadcast {
         .thenApply(
             words -> {
               Set<String> left = new TreeSet<>();
-              Map<Integer, Long> positions = new HashMap<>();
+              Map<Integer, Map<Integer, Long>> positions = new HashMap<>();
               for (var word : words) {
                 RegionPurge answer =
                     word.answer()
@@ -91,9 +91,12 @@ public final class PurgeBroadcast {
     if (silent.isEmpty() && (unseen || reports.size() < answers.size())) {
       left.add("a node of " + own.region() + " does not answer; see 'tern status'");
     }
-    Map<Integer, Long> positions = new HashMap<>();
-    reports.forEach(
-        it -> it.positions.forEach((region, at) -> positions.merge(region, at, Math::min)));
+    Map<Integer, Map<Integer, Long>> positions = new HashMap<>();
+    for (PurgeReport report : reports) {
+      report.positions.forEach(
+          (region, groups) ->
+              groups.forEach((group, at) -> positions.computeIfAbsent(region, _ -> new HashMap<>()).merge(group, at, Math::min)));
+    }
     return new RegionPurge(List.copyOf(left), positions);
   }
 }

@@ -63,6 +63,7 @@ class RegionPollerTest {
             own,
             new RemoteRoutes(own, own, List.of(own.address())),
             Map::of,
+            () -> 0,
             () -> DiskStatus.WELL,
             Map::of,
             List::of,

@@ -1,5 +1,7 @@
 package dev.tern.store.raft;
 
+import dev.tern.store.raft.adapter.ShardRoutes;
+
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
 import dev.tern.core.directory.Directory;
@@ -28,13 +30,13 @@ import org.jspecify.annotations.Nullable;
 
 /** One loop's way to the region's store and to the directory. Use it only on that loop. */
 public final class StoreAdapters {
-  private final List<GroupClient> groups;
+  private final ShardRoutes groups;
   private final GroupClient directoryGroup;
   private final RaftStore store;
   private final RaftDirectory directory;
 
   private StoreAdapters(
-      Loop loop, List<GroupClient> groups, GroupClient directoryGroup, int siteTerm) {
+      Loop loop, ShardRoutes groups, GroupClient directoryGroup, int siteTerm) {
     this.groups = groups;
     this.directoryGroup = directoryGroup;
     store = new RaftStore(loop, groups, siteTerm);
@@ -70,9 +72,7 @@ public final class StoreAdapters {
     StoreAdapters adapters =
         new StoreAdapters(
             loop,
-            IntStream.range(0, groups)
-                .mapToObj(group -> new GroupClient(loop, network, self, group, near))
-                .toList(),
+            new ShardRoutes(loop, network, self, near, groups),
             new GroupClient(loop, network, self, GroupView.DIRECTORY, all),
             siteTerm);
     network.listen(Protocol.STORE, (from, message) -> adapters.receive(message));
@@ -95,7 +95,7 @@ public final class StoreAdapters {
 
   /** The store nodes of this region that this loop has heard of. Nothing is sent. */
   public List<Address> knownNodes() {
-    return groups.stream().flatMap(it -> it.knownMembers().stream()).distinct().toList();
+    return groups.knownNodes();
   }
 
   /** The directory's members, from its leader. A region that leaves waits until none is its own. */
@@ -109,13 +109,13 @@ public final class StoreAdapters {
     }
     if (message.group() == GroupView.DIRECTORY) {
       directoryGroup.receive(message);
-    } else if (message.group() < groups.size()) {
-      groups.get(message.group()).receive(message);
+    } else {
+      groups.receive(message);
     }
   }
 
   private void disconnected(Address address) {
-    groups.forEach(group -> group.disconnected(address));
+    groups.disconnected(address);
     directoryGroup.disconnected(address);
   }
 }

@@ -45,11 +45,10 @@ import org.jspecify.annotations.Nullable;
  * thread.
  */
 public final class StoreNode {
-  private record Running(LocalReplicas holdings, PlacementAgent steward, ReplicaService service) {}
+  private record Running(LocalReplicas holdings, PlacementAgent steward, ReplicaService service, ReplicaPurge purge) {}
 
   private final Loop loop;
   private final StorePlatform platform;
-  private final int groups;
   private final CutNumber cutNumber;
   private final IdentityAgent identity;
   private final CompletableFuture<PlacementAgent> steward = new CompletableFuture<>();
@@ -62,7 +61,6 @@ public final class StoreNode {
       throws IOException {
     this.loop = loop;
     this.platform = platform;
-    groups = settings.groups();
     cutNumber = network.cutNumber();
     identity =
         new IdentityAgent(
@@ -88,16 +86,15 @@ public final class StoreNode {
     }
     LocalReplicas holdings =
         new LocalReplicas(folder, loop, network, cutNumber, settings, platform, identity);
+    ShippingService shipping = new ShippingService(loop, folder, holdings, platform.workers());
     PlacementAgent steward =
         new PlacementAgent(
-            loop, network, settings.withSeeds(identity.seeds()), holdings, platform.workers());
-    ShippingService shipping =
-        new ShippingService(loop, folder, holdings, platform.workers(), settings.groups());
+            loop, network, settings.withSeeds(identity.seeds()), holdings, shipping, platform);
     var _ = standby.thenAcceptAsync(shipping::start, loop::execute);
     ReplicaService service =
         new ReplicaService(loop, settings.self().address(), holdings, platform.workers(), shipping);
     identity.describeWith(holdings::summary);
-    running = new Running(holdings, steward, service);
+    running = new Running(holdings, steward, service, new ReplicaPurge(holdings, settings.groups(), platform.background()));
     this.steward.complete(steward);
     network.listen(
         Protocol.STORE,
@@ -174,7 +171,7 @@ public final class StoreNode {
     loop.execute(
         () -> {
           if (running instanceof Running now) {
-            now.service().giveWay(groups);
+            now.service().giveWay();
           }
         });
   }
@@ -202,6 +199,11 @@ public final class StoreNode {
   /** Each replica's health, by the name of its group. */
   public Map<String, ReplicaHealth> health() {
     return running instanceof Running now ? now.holdings().health() : Map.of();
+  }
+
+  /** How many groups may have shards, as far as this node knows, or 0 if it has no store yet. */
+  public int openGroups() {
+    return running instanceof Running now ? now.holdings().known().ledger().open() : 0;
   }
 
   /** What an operator should know of this node's replicas, besides their health. */
@@ -250,18 +252,23 @@ public final class StoreNode {
         });
   }
 
-  /**
-   * Takes a step of a {@link ReplicaPurge}. Ask again until nothing is left. A spare has no shards,
-   * so its mark is a position in its region's log.
-   */
-  public CompletableFuture<ReplicaPurge.PurgeProgress> purge(
-      int shard, long mark, boolean asSpare) {
+  /** Takes a step of a {@link ReplicaPurge}. Ask again until nothing is left. */
+  public CompletableFuture<ReplicaPurge.PurgeProgress> purge(int shard, long mark, boolean asStandby) {
+    return purge(it -> it.ofShard(shard, mark, asStandby));
+  }
+
+  private CompletableFuture<ReplicaPurge.PurgeProgress> purge(Function<ReplicaPurge, ReplicaPurge.PurgeProgress> step) {
     return CompletableFuture.supplyAsync(
         () ->
             running instanceof Running now
-                ? now.holdings().purge(shard, mark, asSpare)
+                ? step.apply(now.purge())
                 : ReplicaPurge.PurgeProgress.NOT_READY,
         loop::execute);
+  }
+
+  /** As {@link #purge}, for a spare. The marks are positions in its region's logs, by group. */
+  public CompletableFuture<ReplicaPurge.PurgeProgress> purgeAsSpare(Map<Integer, Long> marks) {
+    return purge(it -> it.ofHeldEntries(marks));
   }
 
   /**

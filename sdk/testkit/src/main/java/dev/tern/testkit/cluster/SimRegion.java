@@ -43,7 +43,7 @@ public final class SimRegion {
         new RegionShape(
             name, site.shape.nodes(), site.shape.loops(), plan.groups(), site.shape.memoryBytes());
     this.machines = site;
-    this.store = SimStore.promoted(disks, name, plan.siteTerm());
+    this.store = SimStore.promoted(disks, name, plan);
     for (int i = 1; i <= shape.nodes(); i++) {
       nodes.add(new SimNode(this, site.name() + "-" + i, "zone-" + i % 3));
     }

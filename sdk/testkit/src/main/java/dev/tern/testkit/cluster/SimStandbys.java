@@ -1,5 +1,7 @@
 package dev.tern.testkit.cluster;
 
+import dev.tern.core.store.Shipping;
+
 import dev.tern.core.directory.Directory;
 import dev.tern.core.directory.Standby;
 import dev.tern.core.directory.Topology;
@@ -38,6 +40,7 @@ public final class SimStandbys {
   private final Map<SimProcess, Topology> known = new HashMap<>();
   private final Map<SimProcess, Map<Integer, WayToHolder>> ways = new HashMap<>();
   private final Map<SimProcess, Network> networks = new HashMap<>();
+  private final Map<SimStore, SimGrowth> growing = new HashMap<>();
   private final Set<Integer> unableToFound = new HashSet<>();
 
   SimStandbys(SimCluster cluster) {
@@ -75,7 +78,11 @@ public final class SimStandbys {
 
   void watch(SimRegion site) {
     SimProcess process = site.store().process();
-    watch(site, process.newLoop(), cluster.directory.connect(process, site.machines().store()));
+    Directory directory = cluster.directory.connect(process, site.machines().store());
+    if (cluster.world.storesGrow() && site.store().connect(process).shipping() instanceof Shipping shipping) {
+      growing.put(site.store(), new SimGrowth(cluster.world, site.store(), shipping, directory));
+    }
+    watch(site, process.newLoop(), directory);
   }
 
   private void watch(SimRegion site, Loop loop, Directory directory) {
@@ -97,6 +104,9 @@ public final class SimStandbys {
     }
     known.put(store.process(), topology);
     store.logs().forEach(log -> log.follow(own.standby(), () -> link(store.process(), own)));
+    if (growing.get(store) instanceof SimGrowth growth && !store.isDatabase()) {
+      growth.step(topology, own.id());
+    }
     if (store.siteTerm() == 0) {
       topology.regions().forEach(other -> host(site, own.id(), other));
     }

@@ -1,5 +1,8 @@
 package dev.tern.testkit.world;
 
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
+
 import dev.tern.core.port.Result;
 import dev.tern.core.store.Commit;
 import dev.tern.core.store.Cuts;
@@ -25,6 +28,8 @@ final class ShardTables {
 
     /** Whether a cold start has ended the epoch. */
     boolean ended;
+
+    int group;
   }
 
   private final Table[] tables = new Table[Store.SYSTEM_SHARD + 1];
@@ -32,33 +37,76 @@ final class ShardTables {
 
   ShardTables(int groups) {
     this.groups = groups;
-    Arrays.setAll(tables, _ -> new Table());
+    Arrays.setAll(tables, this::blank);
   }
 
   ShardTables copy() {
     ShardTables copy = new ShardTables(groups);
-    IntStream.range(0, groups).forEach(group -> copy.replace(group, this));
+    IntStream.range(0, tables.length).forEach(shard -> copy.take(shard, this));
     return copy;
   }
 
-  /** Makes a group's shards as they are in another store. */
+  private Table blank(int shard) {
+    Table table = new Table();
+    table.group = Store.groupOf(shard, groups);
+    return table;
+  }
+
+  int groupOf(int shard) {
+    return tables[shard].group;
+  }
+
+  /** Makes a group's shards as they are in another store, unless a later group has them here. */
   void replace(int group, ShardTables source) {
     clear(group);
-    shardsOf(group)
-        .forEach(
-            shard -> {
-              Table from = source.tables[shard];
-              tables[shard].entries.putAll(from.entries);
-              tables[shard].undo.startAt(from.epoch, from.sequence);
-              tables[shard].assignment = from.assignment;
-              tables[shard].epoch = from.epoch;
-              tables[shard].sequence = from.sequence;
-              tables[shard].ended = from.ended;
-            });
+    source.shardsOf(group).filter(it -> groupOf(it) <= group).forEach(it -> take(it, source));
+  }
+
+  private void take(int shard, ShardTables source) {
+    Table from = source.tables[shard];
+    Table to = new Table();
+    to.entries.putAll(from.entries);
+    to.undo.startAt(from.epoch, from.sequence);
+    to.assignment = from.assignment;
+    to.epoch = from.epoch;
+    to.sequence = from.sequence;
+    to.ended = from.ended;
+    to.group = from.group;
+    tables[shard] = to;
+  }
+
+  /** Only a group's shards. The rest are in no group. */
+  ShardTables copyOf(int group) {
+    ShardTables copy = new ShardTables(groups);
+    Arrays.stream(copy.tables).forEach(it -> it.group = -1);
+    copy.replace(group, this);
+    return copy;
+  }
+
+  /** Gives a shard to a later group, and writes it for that group's standby. */
+  Output move(int shard, int group, Output out) {
+    Table table = tables[shard];
+    table.group = group;
+    out.writeVarLong(shard).writeLong(table.assignment).writeVarLong(table.epoch);
+    return out.writeVarLong(table.sequence).writeBoolean(table.ended).writeList(entries(shard), Store.Entry::write);
+  }
+
+  /** Reads what {@link #move} wrote. A standby's groups apply their logs at their own pace. */
+  void arrive(int group, Input in) {
+    int shard = in.readVarInt();
+    Table table = new Table();
+    table.group = group;
+    table.assignment = in.readLong();
+    table.epoch = in.readVarLong();
+    table.sequence = in.readVarLong();
+    table.ended = in.readBoolean();
+    in.readList(Store.Entry::read).forEach(it -> table.entries.put(it.key(), it.value()));
+    table.undo.startAt(table.epoch, table.sequence);
+    tables[shard] = groupOf(shard) <= group ? table : tables[shard];
   }
 
   void clear(int group) {
-    shardsOf(group).forEach(shard -> tables[shard] = new Table());
+    shardsOf(group).forEach(shard -> tables[shard] = blank(shard));
   }
 
   /** Ends a group's epochs, has the next ones lie so much higher, and takes any assignment. */
@@ -73,7 +121,7 @@ final class ShardTables {
   }
 
   private IntStream shardsOf(int group) {
-    return IntStream.range(0, tables.length).filter(it -> Store.groupOf(it, groups) == group);
+    return IntStream.range(0, tables.length).filter(it -> groupOf(it) == group);
   }
 
   /** One shard is replaced by its copy, and goes on in the epochs that follow its next loss. */
@@ -203,7 +251,10 @@ final class ShardTables {
 
     @Override
     public boolean batch(int shard, long epoch, long sequence) {
-      if (Store.groupOf(shard, groups) != group) {
+      if (groupOf(shard) > group && Store.groupOf(shard, groups) == group % groups) {
+        return false; // In a standby, where a later group has come further.
+      }
+      if (groupOf(shard) != group) {
         throw new IllegalArgumentException("shard " + shard + " is not in group " + group);
       }
       if (checking && sequence != 0) {

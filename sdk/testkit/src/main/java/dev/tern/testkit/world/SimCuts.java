@@ -27,8 +27,11 @@ final class SimCuts {
   SimCuts(World world, SimStore store, int count) {
     this.world = world;
     this.store = store;
-    IntStream.range(0, count)
-        .forEach(_ -> groups.add(new GroupCuts<>(store.process().cutNumber(), 0)));
+    IntStream.range(0, count).forEach(_ -> addGroup());
+  }
+
+  void addGroup() {
+    groups.add(new GroupCuts<>(store.process().cutNumber(), 0));
   }
 
   /** By group. */
@@ -40,7 +43,7 @@ final class SimCuts {
   void restart(List<Long> passed) {
     IntStream.range(0, groups.size())
         .forEach(
-            it -> groups.set(it, new GroupCuts<>(store.process().cutNumber(), passed.get(it))));
+            it -> groups.set(it, new GroupCuts<>(store.process().cutNumber(), it < passed.size() ? passed.get(it) : 0)));
   }
 
   /** How many its groups keep. */
@@ -83,6 +86,15 @@ final class SimCuts {
         });
   }
 
+  private @Nullable ShardTables viewWith(int shard, long cut) {
+    for (GroupCuts<ShardTables> group : groups.reversed()) {
+      if (group.views().get(cut) instanceof ShardTables view && view.groupOf(shard) >= 0) {
+        return view;
+      }
+    }
+    return null;
+  }
+
   private static Result<Cuts.Rows> read(@Nullable ShardTables view, int shard, byte[] from) {
     return view == null
         ? new Result.Failed<>(NO_VIEW, true)
@@ -117,16 +129,15 @@ final class SimCuts {
         case PIN, KEEP -> pass(group, cut);
         case RELEASE -> groups.get(group).views().release(cut);
       }
-      return new Result.Ok<>(Status.ofGroup(groups.get(group).passed(), store.coldStartOf(group)));
+      return new Result.Ok<>(Status.ofGroup(groups.get(group).passed(), group < store.groups() ? store.coldStartOf(group) : 0));
     }
 
     @Override
     public void scan(long cut, int shard, byte[] from, Consumer<Result<Rows>> done) {
-      int group = Store.groupOf(shard, groups.size());
       reads.run(
           () -> "scan shard " + shard + " at cut " + cut,
           0,
-          () -> read(groups.get(group).views().get(cut), shard, from),
+          () -> read(viewWith(shard, cut), shard, from),
           done);
     }
   }

@@ -1,5 +1,7 @@
 package dev.tern.testkit.world;
 
+import java.util.ArrayList;
+
 import dev.tern.core.port.Network;
 import dev.tern.core.standby.LogPoint;
 import dev.tern.core.standby.ShippedEntry;
@@ -17,14 +19,16 @@ public final class SimGuestStore {
   final SimStore host;
   final Network network;
   final ShardTables tables;
-  private final List<GroupRows> groups;
+  private final int founded;
+  private final List<GroupRows> groups = new ArrayList<>();
 
   /** {@code network} is that of the host's process. */
   public SimGuestStore(SimStore host, Network network, int groups) {
     this.network = network;
     this.host = host;
     this.tables = new ShardTables(groups);
-    this.groups = IntStream.range(0, groups).mapToObj(GroupRows::new).toList();
+    this.founded = groups;
+    group(groups - 1);
   }
 
   /** Returns what puts its disks back to how they are now. */
@@ -43,10 +47,14 @@ public final class SimGuestStore {
   }
 
   int groups() {
-    return groups.size();
+    return founded;
   }
 
+  /** It founds the groups that it is asked for. */
   StandbyGroup group(int number) {
+    while (groups.size() <= number) {
+      groups.add(new GroupRows(groups.size()));
+    }
     return new StandbyGroup(groups.get(number));
   }
 
@@ -79,7 +87,7 @@ public final class SimGuestStore {
 
     @Override
     public int foundingGroups() {
-      return groups.size();
+      return founded;
     }
 
     @Override
@@ -120,7 +128,7 @@ public final class SimGuestStore {
     }
 
     @Override
-    public void takeOver() {
+    public void takeOver(int promotedGroups) {
       tables.skipEpochs(group, StandbyGroup.EPOCHS_SKIPPED);
     }
   }

@@ -1,5 +1,7 @@
 package dev.tern.testkit.world;
 
+import java.util.List;
+
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.store.Commit;
@@ -9,6 +11,7 @@ final class SimLogEntry {
   private static final int COMMIT = 0;
   private static final int FENCE = 1;
   private static final int COLD_START = 2;
+  private static final int MOVE = 3;
 
   private SimLogEntry() {}
 
@@ -28,6 +31,13 @@ final class SimLogEntry {
         .toBytes();
   }
 
+  /** Moves the shards in the store, and carries them to its standby. */
+  static byte[] ofMove(List<Integer> shards, int group, ShardTables tables) {
+    Output entry = new Output().writeByte(MOVE);
+    shards.forEach(it -> tables.move(it, group, entry));
+    return entry.toBytes();
+  }
+
   static byte[] ofColdStart() {
     return new byte[] {COLD_START};
   }
@@ -36,7 +46,17 @@ final class SimLogEntry {
     Input in = new Input(entry);
     switch (in.readByte()) {
       case COMMIT -> tables.commit(group, new Commit(in.readRaw(in.remaining())));
-      case FENCE -> tables.fence(in.readVarInt(), in.readLong(), in.readVarLong());
+      case FENCE -> {
+        int shard = in.readVarInt();
+        if (tables.groupOf(shard) == group) {
+          tables.fence(shard, in.readLong(), in.readVarLong());
+        }
+      }
+      case MOVE -> {
+        while (in.remaining() > 0) {
+          tables.arrive(group, in);
+        }
+      }
       default -> tables.endEpochs(group);
     }
   }

@@ -1,5 +1,11 @@
 package dev.tern.testkit.world;
 
+import dev.tern.core.directory.Standby;
+import dev.tern.core.store.GroupLayout;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.function.Function;
+
 import dev.tern.core.Limits;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Result;
@@ -19,6 +25,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -43,6 +50,10 @@ public final class SimStore {
     }
   }
 
+  private interface Append {
+    void to(int group, LogVector needs, Supplier<byte[]> entry);
+  }
+
   private static final long SYNC_NANOS = 500_000;
 
   private final World world;
@@ -52,7 +63,8 @@ public final class SimStore {
   private final int groups;
   private final int siteTerm;
   private final SimCuts cuts;
-  private final List<SimGroupLog> logs;
+  private final List<SimGroupLog> logs = new ArrayList<>();
+  private GroupLayout layout;
   private final Map<Integer, Map<Long, Long>> grantNanos = new HashMap<>();
   private long slowNanos;
   private boolean database;
@@ -75,17 +87,19 @@ public final class SimStore {
     this.groups = groups;
     this.siteTerm = siteTerm;
     this.cuts = new SimCuts(world, this, groups);
-    this.logs =
-        IntStream.range(0, groups).mapToObj(it -> new SimGroupLog(world, this, it)).toList();
+    this.layout = new GroupLayout(groups, groups);
+    IntStream.range(0, groups).forEach(it -> logs.add(new SimGroupLog(world, this, it)));
     this.coldStarts = 1 + ((long) siteTerm << 32);
   }
 
   /** What a standby's guest store becomes once it has taken over. */
-  public static SimStore promoted(SimGuestStore guest, String region, int siteTerm) {
+  public static SimStore promoted(SimGuestStore guest, String region, Standby plan) {
     SimStore host = guest.host;
     SimStore store =
         new SimStore(
-            host.world, host.links, host.process.region(), region, guest.groups(), siteTerm);
+            host.world, host.links, host.process.region(), region, guest.groups(), plan.siteTerm());
+    store.found(plan.allGroups());
+    store.open(plan.allGroups());
     store.tables = guest.tables;
     return store;
   }
@@ -96,7 +110,43 @@ public final class SimStore {
 
   /** By group. */
   public List<SimGroupLog> logs() {
-    return logs;
+    return List.copyOf(logs);
+  }
+
+  /** How many it was founded with. */
+  public int groups() {
+    return groups;
+  }
+
+  /** Adds empty groups, until it has so many. */
+  public void found(int count) {
+    while (logs.size() < count) {
+      logs.add(new SimGroupLog(world, this, logs.size()));
+      logs.getLast().coldStart(coldStarts);
+      cuts.addGroup();
+    }
+  }
+
+  /** Lets so many of its groups take shards. */
+  public void open(int count) {
+    layout = new GroupLayout(groups, Math.max(count, layout.open()));
+  }
+
+  /** Moves the shards of a range that are out of place, each source's in one instant. */
+  public void move(int from, int to) {
+    Map<List<Integer>, List<Integer>> moves = new LinkedHashMap<>();
+    IntStream.range(from, to)
+        .filter(it -> tables.groupOf(it) < layout.groupOf(it))
+        .forEach(it -> moves.computeIfAbsent(List.of(tables.groupOf(it), layout.groupOf(it)), _ -> new ArrayList<>()).add(it));
+    moves.forEach(
+        (way, shards) -> {
+          way.forEach(cuts::beforeEntry);
+          LogVector sealed = logs.get(way.getFirst()).append(LogVector.NONE, () -> SimLogEntry.of(Commit.empty()));
+          byte[] entry = SimLogEntry.ofMove(shards, way.getLast(), tables);
+          logs.get(way.getLast()).append(sealed, () -> entry);
+          world.count("growth: shards moved to another group");
+          world.trace(() -> process.name() + " moves " + shards + " by " + way);
+        });
   }
 
   /** Stands for all its replicas. Cut it off to make the store absent; kill it to destroy it. */
@@ -147,7 +197,9 @@ public final class SimStore {
     world.count("store: put back");
     tables = copy.tables.copy();
     cuts.restart(copy.cutsPassed);
-    IntStream.range(0, groups).forEach(it -> logs.get(it).putBack(copy.logs.get(it)));
+    for (int group = 0; group < logs.size(); group++) {
+      logs.get(group).putBack(group < copy.logs.size() ? copy.logs.get(group) : new SimGroupLog(world, this, group).copy());
+    }
     coldStart();
   }
 
@@ -164,7 +216,7 @@ public final class SimStore {
       world.count("store: cold start");
       coldStarts++;
       cuts.restart(cuts.passed());
-      for (int group = 0; group < groups; group++) {
+      for (int group = 0; group < logs.size(); group++) {
         tables.endEpochs(group);
         logs.get(group).coldStart(coldStartOf(group));
       }
@@ -239,9 +291,7 @@ public final class SimStore {
   }
 
   ShardTables snapshot(int group) {
-    ShardTables snapshot = new ShardTables(groups);
-    snapshot.replace(group, tables);
-    return snapshot;
+    return tables.copyOf(group);
   }
 
   private Result<Store.Fence> grant(int shard, long assignment, long above) {
@@ -270,6 +320,7 @@ public final class SimStore {
   private final class Adapter implements Store, Shipping {
     private final SimStoreRequests writes;
     private final SimStoreRequests reads;
+    private final int[] routes = IntStream.rangeClosed(0, SYSTEM_SHARD).map(layout::groupOf).toArray();
     private LogVector seen = LogVector.NONE;
     private @Nullable Cuts ownCuts;
 
@@ -281,6 +332,16 @@ public final class SimStore {
     @Override
     public int groups() {
       return groups;
+    }
+
+    @Override
+    public int openGroups() {
+      return layout.open();
+    }
+
+    @Override
+    public int groupOf(int shard) {
+      return routes[shard];
     }
 
     @Override
@@ -310,11 +371,12 @@ public final class SimStore {
 
     private void fence(int shard, long assignment, long above, Consumer<Result<Fence>> done) {
       log(
-          Store.groupOf(shard, groups),
-          LogVector.NONE,
-          () -> SimLogEntry.ofFence(shard, assignment, above),
           () -> "fence shard " + shard + " on " + assignment,
-          () -> grant(shard, assignment, above),
+          append -> {
+            routes[shard] = tables.groupOf(shard);
+            append.to(routes[shard], LogVector.NONE, () -> SimLogEntry.ofFence(shard, assignment, above));
+            return grant(shard, assignment, above);
+          },
           done);
     }
 
@@ -325,34 +387,49 @@ public final class SimStore {
       }
       Commit sent = new Commit(commit.bytes().clone());
       world.digest(Arrays.hashCode(sent.bytes()));
+      LogVector needs = seen;
       log(
-          group,
-          seen,
-          () -> SimLogEntry.of(sent),
           () -> "commit" + TraceText.commit(sent),
-          () -> tables.commit(group, sent),
+          append ->
+              routed(
+                  group,
+                  sent,
+                  (to, part) -> {
+                    append.to(to, needs, () -> SimLogEntry.of(part));
+                    return tables.commit(to, part);
+                  }),
           done);
     }
 
-    private <T> void log(
-        int group,
-        LogVector needs,
-        Supplier<byte[]> entry,
-        Supplier<String> what,
-        Supplier<Result<T>> effect,
-        Consumer<Result<T>> done) {
+    /** Each batch goes to the group that has its shard by now. */
+    private Result<int[]> routed(int group, Commit commit, BiFunction<Integer, Commit, Result<int[]>> step) {
+      if (layout.open() == groups || commit.bytes().length == 0) {
+        return step.apply(group, commit);
+      }
+      IntStream.Builder stale = IntStream.builder();
+      Result<int[]> failure = null;
+      for (var part : commit.split(shard -> routes[shard] = tables.groupOf(shard)).entrySet()) {
+        Result<int[]> result = step.apply(part.getKey(), part.getValue());
+        if (result instanceof Result.Ok<int[]>(int[] shards)) {
+          Arrays.stream(shards).forEach(stale);
+        } else {
+          failure = result;
+        }
+      }
+      return failure != null ? failure : new Result.Ok<>(stale.build().toArray());
+    }
+
+    private <T> void log(Supplier<String> what, Function<Append, Result<T>> effect, Consumer<Result<T>> done) {
       LogVector[] after = {LogVector.NONE};
+      Append append =
+          (group, needs, entry) -> {
+            cuts.beforeEntry(group);
+            after[0] = after[0].merge(logs.get(group).append(needs, entry));
+          };
       writes.run(
           what,
           writeNanos(),
-          () -> {
-            if (cuts.paused()) {
-              return new Result.Failed<T>("the tables are locked");
-            }
-            cuts.beforeEntry(group);
-            after[0] = logs.get(group).append(needs, entry);
-            return effect.get();
-          },
+          () -> cuts.paused() ? new Result.Failed<T>("the tables are locked") : effect.apply(append),
           result -> {
             if (result instanceof Result.Ok) {
               see(after[0]);
@@ -416,7 +493,7 @@ public final class SimStore {
     @Override
     public void check(int group, Commit commit, Consumer<Result<int[]>> done) {
       Commit sent = new Commit(commit.bytes().clone());
-      reads.run(() -> "check" + TraceText.commit(sent), 0, () -> tables.check(group, sent), done);
+      reads.run(() -> "check" + TraceText.commit(sent), 0, () -> routed(group, sent, tables::check), done);
     }
 
     @Override

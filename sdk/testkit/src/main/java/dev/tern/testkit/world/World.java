@@ -15,6 +15,9 @@ public final class World {
   /** Nanoseconds in a millisecond. */
   public static final long MS = 1_000_000;
 
+  /** In the world of a seed that has this bit, the regions' stores add groups. */
+  public static final long GROWING = 1L << 40;
+
   /** More turns than this at one instant mean that some task resubmits itself for ever. */
   private static final int MAX_TURNS_AT_ONCE = 5_000_000;
 
@@ -49,6 +52,7 @@ public final class World {
   private final SplittableRandom random;
   private final SplittableRandom ids;
   private final Map<String, Long> counters = new TreeMap<>();
+  private final boolean growing;
   private @Nullable Consumer<String> trace;
   private long nanos;
   private long scheduled;
@@ -59,6 +63,11 @@ public final class World {
   public World(long seed) {
     random = new SplittableRandom(seed);
     ids = new SplittableRandom(seed).split();
+    growing = seed > 0 && (seed & GROWING) != 0;
+  }
+
+  public boolean storesGrow() {
+    return growing;
   }
 
   public long nanos() {

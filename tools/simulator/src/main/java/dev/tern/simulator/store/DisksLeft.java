@@ -25,7 +25,12 @@ final class DisksLeft {
   /** Stops the region. Its disks must yield every write that had been confirmed by a time. */
   static void requireWritesBy(StoreCluster cluster, long nanos) {
     cluster.machines.forEach(machine -> machine.halt(false));
-    try (StoppedStore left = open(cluster, cluster.machines)) {
+    requireWritesBy(cluster, cluster.machines, nanos);
+  }
+
+  /** The same, of copies of some machines' disks. */
+  static void requireWritesBy(StoreCluster cluster, List<StoreMachine> machines, long nanos) {
+    try (StoppedStore left = open(cluster, machines)) {
       for (int shard : cluster.shape.shards()) {
         long[] confirmed = cluster.history.writesBy(cluster.subject(shard), nanos);
         if (Stream.concat(Stream.of(left.entries(shard)), left.rivals(shard).stream())
@@ -66,7 +71,7 @@ final class DisksLeft {
             .newLoop();
     return new StoppedReplicas(
         stores.getFirst(),
-        new StoreMachine.FileStorage(),
+        new StoreMachine.FileStorage(_ -> {}),
         new SimThreads(loop, () -> 0),
         nodes,
         Files.createDirectory(new SimDisk().mount().resolve("scratch")),

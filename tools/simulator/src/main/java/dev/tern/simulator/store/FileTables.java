@@ -1,5 +1,7 @@
 package dev.tern.simulator.store;
 
+import java.util.function.IntConsumer;
+
 import dev.tern.api.View;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
@@ -30,18 +32,24 @@ import org.jspecify.annotations.Nullable;
 final class FileTables implements Tables {
   private static final String FILE = "rows.sst";
   private static final int ENTRIES_A_FOLD = 25;
-  private static final ShardState UNFENCED = new ShardState(0, 0, 0);
 
   private static final class Rows {
     final NavigableMap<byte[], byte[]> values = new TreeMap<>(Arrays::compareUnsigned);
-    ShardState state = UNFENCED;
+    ShardState state = ShardState.UNFENCED;
   }
 
   private final Path folder;
   private final Map<Integer, Rows> shards = new TreeMap<>();
+  private final IntConsumer onMoveStep;
   private long appliedIndex;
 
   FileTables(Path folder) throws IOException {
+    this(folder, _ -> {});
+  }
+
+  /** {@code onMoveStep} is told of a shard that begins to arrive, is sealed or is served again. */
+  FileTables(Path folder, IntConsumer onMoveStep) throws IOException {
+    this.onMoveStep = onMoveStep;
     this.folder = DurableFolders.create(folder);
     if (Files.exists(folder.resolve(FILE))) {
       try {
@@ -112,7 +120,7 @@ final class FileTables implements Tables {
 
   @Override
   public ShardState state(int shard) {
-    return shards.containsKey(shard) ? rows(shard).state : UNFENCED;
+    return shards.containsKey(shard) ? rows(shard).state : ShardState.UNFENCED;
   }
 
   @Override
@@ -201,6 +209,12 @@ final class FileTables implements Tables {
     @Override
     public void fence(int fenced, ShardState state) {
       rows(fenced).state = state;
+    }
+
+    @Override
+    public void reset(int moved, ShardState state) {
+      fence(moved, state);
+      onMoveStep.accept(moved);
     }
 
     @Override

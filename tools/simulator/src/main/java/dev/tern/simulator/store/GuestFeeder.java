@@ -75,7 +75,7 @@ final class GuestFeeder {
         unchecked(
             () ->
                 fill.term() == 0
-                    ? new FillStep.Begin(1, end(), FillStep.Start.of(source).shards())
+                    ? new FillStep.Begin(1, end(), FillStep.Start.of(source).shards(), List.of())
                     : new FillStep.Advance(
                         1, LogSpan.emptyAt(end()), FillPage.of(source, fill.next())));
     Output entry = new Output();

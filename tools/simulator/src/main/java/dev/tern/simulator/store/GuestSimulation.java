@@ -162,7 +162,7 @@ public final class GuestSimulation {
         () -> {
           answers.clear();
           for (StoreMachine machine : cluster.machines) {
-            machine.ask(node -> answers.add(node.purge(GuestFeeder.SHARD, mark, false)));
+            machine.ask(node -> answers.add(node.purge(GuestFeeder.SHARD, mark, true)));
           }
           if (feeder.isPromoted()) {
             feeder.promote(); // The log goes only as it grows.

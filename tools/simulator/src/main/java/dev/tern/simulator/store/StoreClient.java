@@ -1,5 +1,7 @@
 package dev.tern.simulator.store;
 
+import java.util.Objects;
+
 import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
 import dev.tern.core.directory.Claim;
@@ -24,6 +26,7 @@ final class StoreClient {
   static final byte[] KEY = {'k'};
   private static final byte[] COPY_KEY = {'c'};
   private static final int LONGEST_GAP_MS = 250;
+  private static final int HURRIED_GAP_MS = 20;
   private static final int LONGEST_IDLING_MS = 20_000;
   private static final int MAX_ATTEMPTS = 50;
 
@@ -56,7 +59,7 @@ final class StoreClient {
 
   private void later(Runnable step) {
     loop.scheduleMs(
-        loop.random().nextInt(LONGEST_GAP_MS), cluster.quiet ? () -> later(step) : step);
+        loop.random().nextInt(cluster.hurried ? HURRIED_GAP_MS : LONGEST_GAP_MS), cluster.quiet ? () -> later(step) : step);
   }
 
   private void fence() {
@@ -127,7 +130,7 @@ final class StoreClient {
   private void check() {
     long askedNanos = world.nanos();
     store.check(
-        Store.groupOf(shard, store.groups()),
+        store.groupOf(shard),
         batch(0, new Output()),
         result -> {
           if (isCurrent(result)) {
@@ -190,7 +193,7 @@ final class StoreClient {
 
   private void commit(Output changes, int attempt, Runnable confirmed) {
     store.commit(
-        Store.groupOf(shard, store.groups()),
+        store.groupOf(shard),
         batch(sequence + 1, changes),
         result -> {
           if (isCurrent(result)) {
@@ -218,6 +221,7 @@ final class StoreClient {
 
   private void hold(long[] state, long askedNanos) {
     writes = state;
+    cluster.seen = cluster.seen.merge(Objects.requireNonNull(store.shipping()).seen());
     world.trace(() -> name + " is told of " + state.length + " writes in " + subject());
     cluster.history.add(new StoreHistory.View(subject(), name, askedNanos, world.nanos(), state));
   }

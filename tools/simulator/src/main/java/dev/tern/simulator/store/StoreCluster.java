@@ -1,5 +1,9 @@
 package dev.tern.simulator.store;
 
+import dev.tern.core.store.GroupLayout;
+import dev.tern.core.store.LogVector;
+import java.util.function.BiConsumer;
+
 import dev.tern.core.ActorId;
 import dev.tern.core.directory.Claim;
 import dev.tern.core.directory.Topology;
@@ -78,6 +82,18 @@ final class StoreCluster {
   /** Told when a machine appends a list of members, or has just fetched a snapshot. */
   Consumer<StoreMachine> onDelicateStep = _ -> {};
 
+  /** Told when a machine applies a step of a shard's move. */
+  BiConsumer<StoreMachine, Integer> onMoveStep = (_, _) -> {};
+
+  /** Whether its nodes are told the topology, and so ship their logs and add groups. */
+  boolean followsTopology;
+
+  /** Whether the clients are many times quicker than usual. */
+  boolean hurried;
+
+  /** All that the clients may have acted on. */
+  LogVector seen = LogVector.NONE;
+
   private final Map<String, Long> confirmedAskedNanos = new HashMap<>();
   private List<StoreSettings.Node> founders = List.of();
   private List<Address> directoryFounders = List.of();
@@ -140,6 +156,9 @@ final class StoreCluster {
   }
 
   StoreSettings settingsOf(StoreMachine machine) {
+    if (machine.guestOf instanceof SimHolder holder) {
+      return holder.settingsOf(machine).withSnapshotLogBytes(shape.snapshotLogBytes());
+    }
     boolean own = !foreign.contains(machine);
     List<Address> firstDirectory =
         machine.directorySeeds.isEmpty()
@@ -207,9 +226,17 @@ final class StoreCluster {
   boolean isWhole(long sinceNanos) {
     return hasConfirmed(sinceNanos)
         && everyone().stream().allMatch(StoreMachine::isReady)
-        && IntStream.range(0, shape.groups())
+        && IntStream.range(0, groupsWithReplicas())
             .allMatch(group -> isWhole(group, machines, machines.size() < REPLICAS ? 1 : REPLICAS))
         && isWhole(GroupView.DIRECTORY, everyone(), everyone().size() < REPLICAS ? 1 : REPLICAS);
+  }
+
+  private int groupsWithReplicas() {
+    return IntStream.range(shape.groups(), GroupLayout.MOST_GROUPS)
+            .filter(group -> machines.stream().anyMatch(it -> it.health().containsKey(GroupView.nameOf(group))))
+            .max()
+            .orElse(shape.groups() - 1)
+        + 1;
   }
 
   /** Whether each shard and the directory have confirmed a write since a time. */

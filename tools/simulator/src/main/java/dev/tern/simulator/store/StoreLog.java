@@ -52,6 +52,14 @@ final class StoreLog implements AutoCloseable {
               Map.entry("Scrubbing group", "store: a scrub found damage that it could not mend"),
               Map.entry("may be the last copy", "store: a possible last copy was kept")));
 
+  /** The same, for what only a store that grows does. */
+  private static final Map<String, String> GROWTH_BRANCHES =
+      new TreeMap<>(
+          Map.of(
+              "while it was LEAVING", "growth: a move was given up before the seal",
+              "while it was SEALED", "growth: a move was given up after the seal",
+              "had moved before its source was told", "growth: a move was found to be done"));
+
   /** The same, for what only a standby's replicas do. */
   static final Map<String, String> GUEST_BRANCHES =
       new TreeMap<>(
@@ -87,7 +95,7 @@ final class StoreLog implements AutoCloseable {
     Throwable thrown = given == null ? tuple.getThrowable() : given;
     String line = tuple.getMessage() + (thrown == null ? "" : ": " + thrown);
     world.trace(() -> "log: " + line);
-    Stream.of(BRANCHES, GUEST_BRANCHES)
+    Stream.of(BRANCHES, GUEST_BRANCHES, GROWTH_BRANCHES)
         .flatMap(it -> it.entrySet().stream())
         .filter(it -> line.contains(it.getKey()))
         .forEach(it -> world.count(it.getValue()));

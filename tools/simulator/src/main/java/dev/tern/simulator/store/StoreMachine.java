@@ -1,5 +1,10 @@
 package dev.tern.simulator.store;
 
+import dev.tern.core.store.Store;
+import dev.tern.store.raft.standby.StandbyAgent;
+import java.util.function.BiConsumer;
+import java.util.function.IntConsumer;
+
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.NodeNetwork;
@@ -38,12 +43,12 @@ final class StoreMachine {
   private static final int STOP_MS = 15_000;
   private static final long SYNC_NANOS = 3 * World.MS;
 
-  private record Running(SimProcess process, Loop loop, StoreNode node, StoreAdapters adapters) {}
+  private record Running(SimProcess process, Loop loop, Loop hostLoop, StoreNode node, StoreAdapters adapters) {}
 
-  static final class FileStorage implements StorePlatform.TableStorage {
+  record FileStorage(IntConsumer onMoveStep) implements StorePlatform.TableStorage {
     @Override
     public TableMachine.Storage storage(int group) {
-      return FileTables::new;
+      return folder -> new FileTables(folder, onMoveStep);
     }
 
     @Override
@@ -99,6 +104,9 @@ final class StoreMachine {
   /** Its {@code store.directory}, if it joins a directory that was founded without it. */
   List<Address> directorySeeds = List.of();
 
+  /** Null unless it runs a guest store of the region under test, on another's machines. */
+  @Nullable SimHolder guestOf;
+
   /** The longest that a write or a job takes. */
   long diskNanos = SYNC_NANOS;
 
@@ -126,7 +134,7 @@ final class StoreMachine {
       return;
     }
     world.trace(() -> this + " starts");
-    process = new SimProcess(world, self.address().region(), self.name(), SimProcess.Role.NODE);
+    process = new SimProcess(world, site(), self.name(), SimProcess.Role.NODE);
     SimProcess started = process;
     // A start may then seem earlier than the last, which a replica must get over.
     started.stepWallClock(world.random().nextInt(-60_000, 60_000));
@@ -163,7 +171,7 @@ final class StoreMachine {
                 logEnds),
             threads,
             new DiskWorkers(threads.memoryThread(), threads.diskThread()),
-            new FileStorage(),
+            new FileStorage(shard -> cluster.onMoveStep.accept(this, shard)),
             memory);
     NodeNetwork network = cluster.internet.bind(started, self.address());
     StoreNode node = StoreNode.start(root.resolve("store"), loop, network, settings, platform);
@@ -181,21 +189,37 @@ final class StoreMachine {
                     settings.seeds().stream())
                 .toList(),
             groups,
-            0,
+            StoreSettings.siteTermOf(settings.founders()),
             settings.directoryFounders(),
             node.identity()::store);
     node.identity().mismatch().thenAccept(reason -> refuse(started, reason));
     if (started.alive()) {
-      running = new Running(started, loop, node, adapters);
+      running = new Running(started, loop, hostLoop, node, adapters);
       new DirectoryCheckClient(
               cluster, node, self.address().region(), hostLoop, adapters.directory())
           .poll();
-      if (self.address().region().equals(StoreCluster.REGION)) {
-        for (int shard : cluster.shape.shards()) {
-          new StoreClient(cluster, self.name(), hostLoop, adapters, shard).start();
-        }
+      if (cluster.followsTopology && region().equals(StoreCluster.REGION)) {
+        Address desk = new Address(site(), self.address().host(), self.address().port(), StandbyAgent.ENDPOINT);
+        new SimStandbyLoop(started.newLoop(), cluster.internet.bind(started, desk), threads.memoryThread(), node, site())
+            .follow(adapters.directory(), StoreSettings.siteTermOf(settings.founders()));
+      }
+      if (region().equals(StoreCluster.REGION) && (guestOf == null || cluster.machines.contains(this))) {
+        startClients();
       }
     }
+  }
+
+  void startClients() {
+    if (running instanceof Running now) {
+      for (int shard : cluster.shape.shards()) {
+        new StoreClient(cluster, self.name(), now.hostLoop(), now.adapters(), shard).start();
+      }
+    }
+  }
+
+  /** The region whose machine it is. */
+  private String site() {
+    return guestOf == null ? region() : guestOf.region;
   }
 
   private void refuse(SimProcess ending, String reason) {
@@ -307,6 +331,13 @@ final class StoreMachine {
     }
   }
 
+  /** As {@link #askAdapters}, for a request that needs timers. */
+  void askStore(BiConsumer<Loop, Store> request) {
+    if (running instanceof Running now) {
+      now.hostLoop().execute(() -> request.accept(now.hostLoop(), now.adapters().store()));
+    }
+  }
+
   String region() {
     return self.address().region();
   }
@@ -330,6 +361,10 @@ final class StoreMachine {
     boolean refused = refusal != null;
     refusal = null;
     return refused;
+  }
+
+  int openGroups() {
+    return running == null ? 0 : running.node().openGroups();
   }
 
   Map<String, ReplicaHealth> health() {

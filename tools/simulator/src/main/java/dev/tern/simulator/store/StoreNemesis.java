@@ -125,7 +125,7 @@ final class StoreNemesis {
     }
   }
 
-  private void deal(Kind kind, StoreMachine victim) {
+  void deal(Kind kind, StoreMachine victim) {
     int ms = world.random().nextInt(LONGEST_FAULT_MS);
     world.count("store fault: " + kind);
     world.trace(() -> "FAULT " + kind + " of " + victim + " for " + ms + " ms");

@@ -105,6 +105,11 @@ public final class GroupClient {
     }
   }
 
+  /** Logs an entry in the group. */
+  public <T> void propose(byte[] entry, Function<Input, T> reader, Consumer<Result<T>> done) {
+    request(Action.PROPOSE, entry, reader, done);
+  }
+
   <T> void request(
       Action action, byte[] body, Function<Input, T> reader, Consumer<Result<T>> done) {
     if (body.length > Replica.MAX_ENTRY_BYTES) {

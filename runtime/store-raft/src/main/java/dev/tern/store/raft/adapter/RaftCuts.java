@@ -1,5 +1,8 @@
 package dev.tern.store.raft.adapter;
 
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
 import dev.tern.core.port.Result;
 import dev.tern.core.store.Cuts;
 import dev.tern.core.store.Store;
@@ -9,7 +12,12 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /** The {@link Cuts} port, over a region's replicated groups. Each step is an entry in every log. */
-record RaftCuts(List<GroupClient> groups) implements Cuts {
+record RaftCuts(ShardRoutes routes) implements Cuts {
+  private record Passed(Status status, int openGroups) {}
+
+  /** A group's rows of a shard, or else the group to ask. */
+  private record Found(@Nullable Rows rows, int peer) {}
+
   /** One page to a message, so that other reads pass between two. */
   private static final int PAGE_WEIGHT = ReplicaReads.PACK_WEIGHT;
 
@@ -21,17 +29,54 @@ record RaftCuts(List<GroupClient> groups) implements Cuts {
           case PIN, KEEP -> CutEntries.pin(cut);
           case RELEASE -> CutEntries.release(cut);
         };
+    routes
+        .client(0)
+        .propose(
+            entry,
+            in -> new Passed(Status.read(in), in.readVarInt()),
+            result -> {
+              switch (result) {
+                case Result.Ok<Passed>(Passed first) -> stepOthers(first, entry, done);
+                case Result.Failed<Passed>(String reason, boolean forGood) -> done.accept(new Result.Failed<>(reason, forGood));
+              }
+            });
+  }
+
+  /** No shard was in a further group at the cut, since opening that came after it. */
+  private void stepOthers(Passed first, byte[] entry, Consumer<Result<Status>> done) {
     Cuts.inEveryGroup(
-        groups.size(),
-        (group, answer) ->
-            groups.get(group).request(StoreMessage.Action.PROPOSE, entry, Status::read, answer),
+        first.openGroups(),
+        (group, answer) -> {
+          if (group == 0) {
+            answer.accept(new Result.Ok<>(first.status()));
+          } else {
+            routes.client(group).propose(entry, Status::read, answer);
+          }
+        },
         done);
   }
 
+  /** It follows the shard from its first group, as far as that had moved at the cut. */
   @Override
   public void scan(long cut, int shard, byte[] from, Consumer<Result<Rows>> done) {
-    groups
-        .get(Store.groupOf(shard, groups.size()))
-        .ask(CutEntries.scan(cut, shard, from), PAGE_WEIGHT, false, Rows::read, done);
+    scan(Store.groupOf(shard, routes.layout().founded()), false, evenIfSealed -> CutEntries.scan(cut, shard, from, evenIfSealed), done);
+  }
+
+  private void scan(int group, boolean sentBack, Function<Boolean, byte[]> question, Consumer<Result<Rows>> done) {
+    routes
+        .client(group)
+        .ask(
+            question.apply(sentBack),
+            PAGE_WEIGHT,
+            false,
+            in -> in.readBoolean() ? new Found(Rows.read(in), group) : new Found(null, in.readVarInt()),
+            result -> {
+              switch (result) {
+                case Result.Ok<Found>(Found it) when it.rows() instanceof Rows rows -> done.accept(new Result.Ok<>(rows));
+                case Result.Ok<Found> _ when sentBack -> done.accept(new Result.Failed<>("no group had a shard at the cut", true));
+                case Result.Ok<Found>(Found it) -> scan(it.peer(), it.peer() < group, question, done);
+                case Result.Failed<Found>(String reason, boolean forGood) -> done.accept(new Result.Failed<>(reason, forGood));
+              }
+            });
   }
 }

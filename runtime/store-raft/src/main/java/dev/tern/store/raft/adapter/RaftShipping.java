@@ -13,12 +13,12 @@ import java.util.function.Consumer;
 
 /** The {@link Shipping} port, over a region's replicated groups. */
 final class RaftShipping implements Shipping {
-  private final List<GroupClient> groups;
+  private final ShardRoutes routes;
   private final int siteTerm;
   private LogVector seen = LogVector.NONE;
 
-  RaftShipping(List<GroupClient> groups, int siteTerm) {
-    this.groups = groups;
+  RaftShipping(ShardRoutes routes, int siteTerm) {
+    this.routes = routes;
     this.siteTerm = siteTerm;
   }
 
@@ -45,8 +45,7 @@ final class RaftShipping implements Shipping {
   @Override
   public void progress(int group, LogVector stored, Consumer<Result<ShippingProgress>> done) {
     byte[] known = stored.write(new Output(32)).toBytes();
-    groups
-        .get(group)
+    routes.client(group)
         .request(StoreMessage.Action.SHIPPING_PROGRESS, known, ShippingProgress::read, done);
   }
 
@@ -54,8 +53,7 @@ final class RaftShipping implements Shipping {
   public void hurry(int group, StoredNotice notice) {
     Output body = new Output(64);
     notice.write(body);
-    groups
-        .get(group)
+    routes.client(group)
         .request(StoreMessage.Action.HURRY_SHIPPING, body.toBytes(), _ -> true, _ -> {});
   }
 }

@@ -1,5 +1,9 @@
 package dev.tern.store.raft.adapter;
 
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.BiConsumer;
+
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.port.Address;
@@ -9,6 +13,7 @@ import dev.tern.core.store.Commit;
 import dev.tern.core.store.Cuts;
 import dev.tern.core.store.Shipping;
 import dev.tern.core.store.Store;
+import dev.tern.store.raft.adapter.RoutedCommit.GroupAnswer;
 import dev.tern.store.raft.machine.RegionRequests;
 import dev.tern.store.raft.wire.StoreMessage.Action;
 import java.util.List;
@@ -18,30 +23,31 @@ import java.util.function.Function;
 
 /** The {@link Store} port, over a region's replicated groups. */
 public final class RaftStore implements Store {
-
-  private record Applied(boolean tooEarly, int[] stale) {}
-
   private final Loop loop;
-  private final List<GroupClient> groups;
-  private final List<PackedEntry> fences;
+  private final ShardRoutes routes;
+  private final Map<Integer, PackedEntry> fences = new HashMap<>();
   private final RaftShipping shipping;
   private final RecentWrites recentWrites = new RecentWrites();
 
-  public RaftStore(Loop loop, List<GroupClient> groups, int siteTerm) {
-    shipping = new RaftShipping(groups, siteTerm);
+  public RaftStore(Loop loop, ShardRoutes routes, int siteTerm) {
+    shipping = new RaftShipping(routes, siteTerm);
     this.loop = loop;
-    this.groups = groups;
-    fences =
-        groups.stream()
-            .map(
-                group ->
-                    new PackedEntry(loop, group, 0, RegionRequests::fences, shipping::seeAnswer))
-            .toList();
+    this.routes = routes;
   }
 
   @Override
   public int groups() {
-    return groups.size();
+    return routes.layout().founded();
+  }
+
+  @Override
+  public int openGroups() {
+    return routes.layout().open();
+  }
+
+  @Override
+  public int groupOf(int shard) {
+    return routes.groupOf(shard);
   }
 
   @Override
@@ -51,7 +57,7 @@ public final class RaftStore implements Store {
 
   @Override
   public boolean hasReplicaOn(int group, Address host) {
-    return groups.get(group).hasMemberOn(host);
+    return routes.client(group).hasMemberOn(host);
   }
 
   @Override
@@ -61,54 +67,79 @@ public final class RaftStore implements Store {
 
   @Override
   public Cuts cuts() {
-    return new RaftCuts(groups);
+    return new RaftCuts(routes);
   }
 
   @Override
   public void fence(int shard, long assignment, Consumer<Result<Fence>> done) {
-    recentWrites.add(shard, loop.millis());
     Consumer<Output> fence = entry -> RegionRequests.addFence(entry, shard, assignment);
-    fences.get(Store.groupOf(shard, groups())).add(fence, RegionRequests::readFence, done);
+    fence(shard, (group, answer) -> fencesOf(group).add(fence, RegionRequests::readFence, answer), 0, done);
   }
 
   @Override
   public void fenceAbove(int shard, long epoch, Consumer<Result<Fence>> done) {
-    recentWrites.add(shard, loop.millis());
     Output entry = RegionRequests.fencesAbove(epoch);
     RegionRequests.addFence(entry, shard, 0);
-    groups
-        .get(Store.groupOf(shard, groups()))
-        .request(Action.PROPOSE, entry.toBytes(), RegionRequests::readFence, done);
+    fence(shard, (group, answer) -> routes.client(group).propose(entry.toBytes(), RegionRequests::readFence, answer), 0, done);
+  }
+
+  private void fence(
+      int shard, BiConsumer<Integer, Consumer<Result<Fence>>> send, int follows, Consumer<Result<Fence>> done) {
+    recentWrites.add(shard, loop.millis());
+    int group = routes.groupOf(shard);
+    send.accept(
+        group,
+        result -> {
+          if (!(result instanceof Result.Ok<Fence>(Fence it))) {
+            routes.failed(shard, group);
+            done.accept(result);
+          } else if (it.epoch() != RegionRequests.REDIRECTED) {
+            routes.found(shard, group);
+            done.accept(result);
+          } else if (follows == RoutedCommit.MOST_FOLLOWS) {
+            done.accept(new Result.Failed<>(RoutedCommit.BETWEEN_GROUPS));
+          } else {
+            routes.found(shard, (int) it.coldStart());
+            loop.scheduleMs(follows * RoutedCommit.FOLLOW_GAP_MS, () -> fence(shard, send, follows + 1, done));
+          }
+        });
+  }
+
+  private PackedEntry fencesOf(int group) {
+    return fences.computeIfAbsent(
+        group, _ -> new PackedEntry(loop, routes.client(group), 0, RegionRequests::fences, shipping::seeAnswer));
   }
 
   @Override
   public void commit(int group, Commit commit, Consumer<Result<int[]>> done) {
-    fences.get(group).flush();
     recentWrites.add(commit, loop.millis());
+    new RoutedCommit(loop, routes, this::propose, done).start(group, commit);
+  }
+
+  private void propose(int group, Commit commit, Consumer<Result<GroupAnswer>> done) {
+    fencesOf(group).flush();
     byte[] entry = RegionRequests.commit(commit, shipping.seen());
     Action action = commit.unhurried() ? Action.PROPOSE_UNHURRIED : Action.PROPOSE;
-    groups.get(group).request(action, entry, this::readApplied, result -> finish(result, done));
+    routes.client(group).request(action, entry, this::readApplied, done);
   }
 
-  private Applied readApplied(Input in) {
-    Applied applied = new Applied(RegionRequests.readTooEarly(in), RegionRequests.readStale(in));
+  private GroupAnswer readApplied(Input in) {
+    GroupAnswer answer = readAnswer(RegionRequests.readTooEarly(in), in);
     shipping.seeAnswer(in);
-    return applied;
+    return answer;
   }
 
-  private void finish(Result<Applied> result, Consumer<Result<int[]>> done) {
-    switch (result) {
-      case Result.Ok<Applied>(Applied applied) when applied.tooEarly() ->
-          GroupClient.failSoon(loop, TOO_EARLY, done);
-      case Result.Ok<Applied>(Applied applied) -> done.accept(new Result.Ok<>(applied.stale()));
-      case Result.Failed<Applied>(String reason, boolean forGood) ->
-          done.accept(new Result.Failed<>(reason, forGood));
-    }
+  private static GroupAnswer readAnswer(boolean tooEarly, Input in) {
+    return new GroupAnswer(tooEarly, RegionRequests.readStale(in), RegionRequests.readRedirects(in));
   }
 
   @Override
   public void check(int group, Commit commit, Consumer<Result<int[]>> done) {
-    groups.get(group).request(Action.CHECK, commit.bytes(), RegionRequests::readStale, done);
+    new RoutedCommit(loop, routes, this::checkIn, done).start(group, commit);
+  }
+
+  private void checkIn(int group, Commit commit, Consumer<Result<GroupAnswer>> done) {
+    routes.client(group).request(Action.CHECK, commit.bytes(), in -> readAnswer(false, in), done);
   }
 
   @Override
@@ -139,9 +170,8 @@ public final class RaftStore implements Store {
       int weight,
       Function<Input, T> reader,
       Consumer<Result<T>> done) {
-
-    groups
-        .get(Store.groupOf(need.mark().shard(), groups()))
+    routes
+        .client(routes.groupOf(need.mark().shard()))
         .ask(question, weight, need.recent(), reader, done);
   }
 }

@@ -8,7 +8,7 @@ import dev.tern.api.spi.Output;
  * GroupRules}, and are on disk.
  */
 public final class CutEntries {
-  /** The group passes the cut, or renews its view. Answered with a {@link Cuts.Status}. */
+  /** The group passes the cut, or renews its view. Answered with a {@link Cuts.Status}, and how many groups were open at the cut. */
   static final byte PIN = -1;
 
   /** Answered likewise. */
@@ -17,7 +17,7 @@ public final class CutEntries {
   /** The group passes the cut, and then applies the entry that follows the number. */
   static final byte AFTER = -3;
 
-  /** A question, which is answered with {@link Cuts.Rows}. */
+  /** A question. It is answered with true and {@link Cuts.Rows}, or false and the group to ask. */
   static final byte SCAN = -1;
 
   private static final int HEAD_BYTES = 1 + Long.BYTES;
@@ -32,12 +32,14 @@ public final class CutEntries {
     return new Output(HEAD_BYTES).writeByte(RELEASE).writeLong(cut).toBytes();
   }
 
-  public static byte[] scan(long cut, int shard, byte[] from) {
+  /** A sealed shard is read only once its target is known not to have taken it. */
+  public static byte[] scan(long cut, int shard, byte[] from, boolean evenIfSealed) {
     return new Output()
         .writeByte(SCAN)
         .writeLong(cut)
         .writeVarLong(shard)
         .writeBytes(from)
+        .writeBoolean(evenIfSealed)
         .toBytes();
   }
 

@@ -91,7 +91,7 @@ public record FillPage(long index, Place from, Place next, List<Row> rows) {
     for (int shard = from.shard(); shard <= Math.min(next.shard(), Store.SYSTEM_SHARD); shard++) {
       byte[] first = shard == from.shard() ? from.key() : new byte[0];
       byte[] end = shard == next.shard() ? next.key() : BEYOND_EVERY_KEY;
-      if (Store.groupOf(shard, rules.groups()) == rules.group() && end.length > 0) {
+      if (rules.mayHold(shard) && end.length > 0) {
         empty(shard, first, end, tables, writer);
       }
     }

@@ -21,27 +21,29 @@ public sealed interface FillStep {
   record Look() implements FillStep {}
 
   /** Starts afresh, from shards that are in these states at a point of the log. */
-  record Begin(long term, LogPoint at, List<ShardState> shards) implements FillStep {}
+  record Begin(long term, LogPoint at, List<ShardState> shards, List<ShardCustody> moved) implements FillStep {}
 
   /** More of the log, and then any page, which shows its rows as they were at the span's end. */
   record Advance(long term, LogSpan span, @Nullable FillPage page) implements FillStep {}
 
   /** The state of every shard, at one index of the log. */
-  record Start(long index, List<ShardState> shards) {
+  record Start(long index, List<ShardState> shards, List<ShardCustody> moved) {
     /** It may wait for the disk. */
     public static Start of(TableMachine machine) throws IOException {
       return machine.readBetweenEntries(
           tables ->
               new Start(
                   tables.appliedIndex(),
-                  IntStream.rangeClosed(0, Store.SYSTEM_SHARD).mapToObj(tables::state).toList()));
+                  IntStream.rangeClosed(0, Store.SYSTEM_SHARD).mapToObj(tables::state).toList(), ShardCustody.logged(tables)));
     }
   }
 
   static FillStep read(Input in) {
-    return switch (in.readByte()) {
+    int tag = in.readByte();
+    return switch (tag) {
       case 0 -> new Look();
-      case 1 -> new Begin(in.readVarLong(), LogPoint.read(in), in.readList(FillStep::readShard));
+      // No shard had moved under disk format 7.
+      case 1, 3 -> new Begin(in.readVarLong(), LogPoint.read(in), in.readList(ShardState::read), tag == 1 ? List.of() : in.readList(ShardCustody::read));
       case 2 ->
           new Advance(
               in.readVarLong(), LogSpan.read(in), in.readBoolean() ? FillPage.read(in) : null);
@@ -54,8 +56,8 @@ public sealed interface FillStep {
       case Look _ -> out.writeByte(0);
       case Begin it ->
           it.at()
-              .write(out.writeByte(1).writeVarLong(it.term()))
-              .writeList(it.shards(), FillStep::writeShard);
+              .write(out.writeByte(3).writeVarLong(it.term()))
+              .writeList(it.shards(), ShardState::write).writeList(it.moved(), ShardCustody::write);
       case Advance it -> {
         it.span().write(out.writeByte(2).writeVarLong(it.term())).writeBoolean(it.page() != null);
         if (it.page() instanceof FillPage page) {
@@ -63,13 +65,5 @@ public sealed interface FillStep {
         }
       }
     }
-  }
-
-  private static ShardState readShard(Input in) {
-    return new ShardState(in.readVarLong(), in.readVarLong(), in.readVarLong());
-  }
-
-  private static void writeShard(ShardState state, Output out) {
-    out.writeVarLong(state.epoch()).writeVarLong(state.assignment()).writeVarLong(state.sequence());
   }
 }

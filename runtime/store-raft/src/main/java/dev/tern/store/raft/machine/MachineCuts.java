@@ -58,14 +58,26 @@ final class MachineCuts implements AutoCloseable {
         index,
         writer -> {
           if (isNew) {
-            PrivateRows.put(PASSED, new Output().writeLong(cut), tables, writer);
+            PrivateRows.put(PASSED, new Output().writeLong(cut).writeVarLong(openGroups()), tables, writer);
           }
           return kind == CutEntries.AFTER
               ? rest.make(writer)
               : Cuts.Status.ofGroup(cuts.passed(), ColdStartRow.read(tables))
                   .write(new Output())
+                  .writeVarLong(isNew ? openGroups() : openGroupsAt(cut))
                   .toBytes();
         });
+  }
+
+  private int openGroups() throws IOException {
+    return rules instanceof RegionRules region ? LedgerRow.read(region, tables).open() : 0;
+  }
+
+  /** Only group 0 knows. A group that opens later has no part in the cut. */
+  private int openGroupsAt(long cut) throws IOException {
+    return PrivateRows.read(PASSED, tables) instanceof Input row && row.readLong() == cut
+        ? row.readVarInt()
+        : openGroups();
   }
 
   /** The directory is in no backup. It keeps the number since news of a move passes through it. */
@@ -80,6 +92,7 @@ final class MachineCuts implements AutoCloseable {
     long cut = question.readLong();
     int shard = region.own(question.readVarInt());
     byte[] from = question.readBytes();
+    boolean evenIfSealed = question.readBoolean();
     reading.readLock().lock();
     try {
       if (cuts.passed() < cut) {
@@ -91,8 +104,14 @@ final class MachineCuts implements AutoCloseable {
       if (!view.isReady()) {
         return GroupRules.Standing.BEHIND;
       }
-      Store.Page page = view.scan(shard, from, Cuts.beyondEveryKey(), Cuts.PAGE_BYTES);
-      new Cuts.Rows(view.state(shard).epoch(), page).write(answer);
+      ShardCustody custody = ShardCustody.of(shard, region, view);
+      boolean sealed = custody.phase() == ShardCustody.Phase.SEALED;
+      if (custody.isWhole() && (evenIfSealed || !sealed)) {
+        Store.Page page = view.scan(shard, from, Cuts.beyondEveryKey(), Cuts.PAGE_BYTES);
+        new Cuts.Rows(view.state(shard).epoch(), page).write(answer.writeBoolean(true));
+      } else {
+        answer.writeBoolean(false).writeVarLong(custody.peer());
+      }
       return GroupRules.Standing.ANSWERED;
     } finally {
       reading.readLock().unlock();
@@ -108,10 +127,15 @@ final class MachineCuts implements AutoCloseable {
     reading.readLock().lock();
     try {
       for (Tables.View view : cuts.views().all()) {
-        List<Store.Entry> rows =
-            view.isReady() ? view.scan(shard, key, StoreKeys.after(key), 1).entries() : List.of();
-        oldest =
-            Math.min(oldest, rows.isEmpty() ? 0 : new Input(rows.getFirst().value()).readLong());
+        if (!view.isReady()) {
+          return 0;
+        }
+        ShardCustody.Phase phase = ShardCustody.of(shard, (RegionRules) rules, view).phase();
+        if (phase != ShardCustody.Phase.AWAY) {
+          List<Store.Entry> rows = view.scan(shard, key, StoreKeys.after(key), 1).entries();
+          boolean marked = phase == ShardCustody.Phase.HELD && !rows.isEmpty();
+          oldest = Math.min(oldest, marked ? new Input(rows.getFirst().value()).readLong() : 0);
+        }
       }
       return oldest;
     } finally {

@@ -1,5 +1,7 @@
 package dev.tern.store.raft.machine;
 
+import java.util.List;
+
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.store.Commit;
@@ -26,7 +28,13 @@ public final class RegionRequests {
     FILL,
     /** An epoch, and fences that lead above it. */
     FENCES_ABOVE,
-    COLD_START;
+    COLD_START,
+    /** A {@link MoveStep} that follows its needs. */
+    MOVE,
+    /** News for the {@link LedgerRow}. */
+    GROUPS,
+    /** See {@link dev.tern.core.standby.StandbyGroup#adopt}. */
+    ADOPT;
 
     static boolean isColdStart(int ordinal) {
       return ordinal == COLD_START.ordinal() || ordinal == OLD_COLD_START.ordinal();
@@ -39,9 +47,19 @@ public final class RegionRequests {
     SCAN
   }
 
+  /** In place of an epoch, with the group to ask in place of the cold start. */
+  public static final long REDIRECTED = Long.MAX_VALUE;
+
   private RegionRequests() {}
 
-  /** Answered with whether a batch came too early, and then the stale shards. */
+  /** A group does not serve a shard, and names one that may. */
+  public record Redirect(int shard, int group) {
+    void write(Output out) {
+      out.writeVarLong(shard).writeVarLong(group);
+    }
+  }
+
+  /** Answered with whether a batch came too early, the stale shards, and the redirects. */
   public static byte[] commit(Commit commit) {
     Output entry = new Output(1 + commit.bytes().length);
     return entry.writeByte(Kind.COMMIT.ordinal()).writeRaw(commit.bytes()).array();
@@ -69,6 +87,14 @@ public final class RegionRequests {
     return shards;
   }
 
+  public static List<Redirect> readRedirects(Input answer) {
+    return answer.readList(in -> new Redirect(in.readVarInt(), in.readVarInt()));
+  }
+
+  public static byte[] adopt() {
+    return new byte[] {(byte) Kind.ADOPT.ordinal()};
+  }
+
   /** Starts an entry of fences, which is answered with a {@link #readFence} for each. */
   public static Output fences() {
     return new Output().writeByte(Kind.FENCES.ordinal());
@@ -83,6 +109,7 @@ public final class RegionRequests {
     fences.writeVarLong(shard).writeVarLong(assignment);
   }
 
+  /** Its epoch may be {@link #REDIRECTED}. */
   public static Fence readFence(Input answer) {
     return new Fence(answer.readVarLong(), answer.readLong());
   }

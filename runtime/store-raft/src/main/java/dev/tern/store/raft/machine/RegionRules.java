@@ -1,5 +1,9 @@
 package dev.tern.store.raft.machine;
 
+import dev.tern.core.store.GroupLayout;
+import dev.tern.store.raft.wire.GroupLedger;
+import java.util.ArrayList;
+
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
@@ -13,6 +17,7 @@ import dev.tern.core.store.Store.Page;
 import dev.tern.store.raft.group.guard.RejoinGuard;
 import dev.tern.store.raft.machine.RegionRequests.Kind;
 import dev.tern.store.raft.machine.RegionRequests.Question;
+import dev.tern.store.raft.machine.RegionRequests.Redirect;
 import dev.tern.store.raft.table.ShardState;
 import dev.tern.store.raft.table.Tables;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -22,7 +27,11 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 
-/** Fenced shards: the {@link Store} port, as one of a region's groups carries it out. */
+/**
+ * Fenced shards: the {@link Store} port, as one of a region's groups carries it out.
+ *
+ * @param groups how many the region was founded with
+ */
 public record RegionRules(int group, int groups) implements GroupRules {
   private static final int MAX_KEY_BYTES = 64 << 10;
 
@@ -40,6 +49,12 @@ public record RegionRules(int group, int groups) implements GroupRules {
         LogVector.read(entry);
         Commit.accept(entry, new Validation());
       }
+      case MOVE -> {
+        LogVector.read(entry);
+        own(MoveStep.read(entry).shard());
+      }
+      case GROUPS -> GroupLedger.read(entry);
+      case ADOPT -> {}
       case STANDBY, FILL -> throw new Malformed("only a guest store takes what is shipped");
       case FENCES -> validateFences(entry);
       case FENCES_ABOVE -> {
@@ -68,7 +83,11 @@ public record RegionRules(int group, int groups) implements GroupRules {
       throws IOException {
     Kind kind = entry.readEnum(KINDS);
     return switch (kind) {
-      case COMMIT, COMMIT_WITH_NEEDS, FENCES, FENCES_ABOVE -> {
+      case COMMIT, COMMIT_WITH_NEEDS, FENCES, FENCES_ABOVE, MOVE -> {
+        if (kind == Kind.MOVE && StandbyRows.isMirror(tables)) {
+          // A promotion has yet to reach this group, so it cannot say how it stands.
+          yield new byte[0];
+        }
         LogVector needs = StandbyEntries.needs(kind, entry);
         LogVector reached = VectorRow.advance(this, index, needs, tables, writer);
         yield reached.write(changeShards(kind, term, entry, tables, writer)).toBytes();
@@ -78,7 +97,11 @@ public record RegionRules(int group, int groups) implements GroupRules {
           StandbyRows.isMirror(tables)
               ? new byte[0]
               : startCold(kind, index, entry.readLong(), tables, writer);
-      case STANDBY, FILL -> new StandbyRows(this, index, tables, writer).take(kind, entry);
+      case STANDBY, FILL, ADOPT -> new StandbyRows(this, index, tables, writer).take(kind, entry);
+      case GROUPS -> {
+        LedgerRow.add(GroupLedger.read(entry), this, tables, writer);
+        yield new byte[0];
+      }
     };
   }
 
@@ -91,7 +114,7 @@ public record RegionRules(int group, int groups) implements GroupRules {
   }
 
   /** All that an entry does in a standby too. It has been read as far as its needs. */
-  static Output changeShards(Kind kind, long term, Input entry, Tables tables, Tables.Writer writer)
+  Output changeShards(Kind kind, long term, Input entry, Tables tables, Tables.Writer writer)
       throws IOException {
     return switch (kind) {
       case COMMIT, COMMIT_WITH_NEEDS -> commit(entry, leastEpoch(term), tables, writer);
@@ -99,17 +122,19 @@ public record RegionRules(int group, int groups) implements GroupRules {
       case FENCES_ABOVE ->
           fence(entry, Math.max(leastEpoch(term), entry.readVarLong() + 1), tables, writer);
       case COLD_START, OLD_COLD_START -> endEpochs(entry.readLong(), tables, writer);
-      case STANDBY, FILL -> throw new Malformed("a standby's own entries are not shipped");
+      case MOVE -> new MoveRules(this, tables, writer).apply(MoveStep.read(entry), leastEpoch(term));
+      case STANDBY, FILL, GROUPS, ADOPT -> throw new Malformed("a store's own entries are not shipped");
     };
   }
 
   /** Their hosts may know more than the store, so each must open its shards anew. */
-  private static Output endEpochs(long coldStart, Tables tables, Tables.Writer writer) {
+  private Output endEpochs(long coldStart, Tables tables, Tables.Writer writer) throws IOException {
     for (int shard = 0; shard <= Store.SYSTEM_SHARD; shard++) {
       if (tables.state(shard).epoch() > 0) {
         writer.fence(shard, tables.state(shard).ended());
       }
     }
+    new MoveRules(this, tables, writer).startCold(ShardState::ended);
     ColdStartRow.write(coldStart, tables, writer);
     return new Output(0);
   }
@@ -119,24 +144,28 @@ public record RegionRules(int group, int groups) implements GroupRules {
     return RejoinGuard.lossesBefore(term) * Store.EPOCHS_BETWEEN_LOSSES;
   }
 
-  private static Output commit(Input commit, long leastEpoch, Tables tables, Tables.Writer writer)
+  private Output commit(Input commit, long leastEpoch, Tables tables, Tables.Writer writer)
       throws IOException {
     Application application =
         new Application(leastEpoch, tables, writer, StagedValues.readFor(commit, tables));
     writer.prefetch(commit);
     Commit.accept(commit, application);
-    return writeStale(application.stale, new Output(16).writeBoolean(application.tooEarly));
+    return writeStale(application.stale, new Output(16).writeBoolean(application.tooEarly))
+.writeList(application.redirects, Redirect::write);
   }
 
-  private static Output fence(Input fences, long leastEpoch, Tables tables, Tables.Writer writer)
+  private Output fence(Input fences, long leastEpoch, Tables tables, Tables.Writer writer)
       throws IOException {
-    long coldStart = ColdStartRow.read(tables);
+    long ofGroup = ColdStartRow.read(tables);
     Output epochs = new Output();
     while (fences.remaining() > 0) {
       int shard = fences.readVarInt();
       long assignment = fences.readVarLong();
       ShardState state = tables.state(shard);
-      if (assignment < state.assignment()) {
+      long coldStart = ShardCustody.of(shard, this, tables).coldStartUnder(ofGroup);
+      if (!serves(shard, state)) {
+        epochs.writeVarLong(RegionRequests.REDIRECTED).writeLong(whereIs(shard, state));
+      } else if (assignment < state.assignment()) {
         epochs.writeVarLong(Store.DECLINED).writeLong(coldStart);
       } else {
         ShardState fenced = state.fenced(assignment, leastEpoch);
@@ -150,12 +179,16 @@ public record RegionRules(int group, int groups) implements GroupRules {
   @Override
   public byte[] check(long term, Input commit, Tables tables) {
     IntList stale = new IntArrayList();
+    List<Redirect> redirects = new ArrayList<>(0);
     Commit.accept(
         commit,
         new Commit.Visitor() {
           @Override
           public boolean batch(int shard, long epoch, long sequence) {
-            if (!current(epoch, leastEpoch(term), tables.state(own(shard)))) {
+            ShardState state = tables.state(own(shard));
+            if (!serves(shard, state)) {
+              redirects.add(new Redirect(shard, whereIs(shard, state)));
+            } else if (!current(epoch, leastEpoch(term), state)) {
               stale.add(shard);
             }
             return true;
@@ -172,7 +205,7 @@ public record RegionRules(int group, int groups) implements GroupRules {
             throw new Malformed("a check cannot write; commit it instead");
           }
         });
-    return writeStale(stale, new Output(16)).toBytes();
+    return writeStale(stale, new Output(16)).writeList(redirects, Redirect::write).toBytes();
   }
 
   @Override
@@ -212,8 +245,11 @@ public record RegionRules(int group, int groups) implements GroupRules {
         : new Page(List.of(), false);
   }
 
-  private static Standing standing(Mark mark, Tables tables) {
+  private Standing standing(Mark mark, Tables tables) {
     ShardState state = tables.state(mark.shard());
+    if (!serves(mark.shard(), state)) {
+      return whereIs(mark.shard(), state) < group ? Standing.BEHIND : Standing.SUPERSEDED;
+    }
     if (state.epoch() > mark.epoch() || (state.epoch() == mark.epoch() && state.hasEnded())) {
       return Standing.SUPERSEDED;
     }
@@ -234,8 +270,27 @@ public record RegionRules(int group, int groups) implements GroupRules {
     return answer;
   }
 
+  boolean serves(int shard, ShardState state) {
+    return whereIs(shard, state) == group;
+  }
+
+  /** A shard that has never had an epoch here is where the region's founding put it. */
+  private int whereIs(int shard, ShardState state) {
+    if (state.epoch() == 0) {
+      return Store.groupOf(shard, groups);
+    }
+    return state.isAway() ? state.otherGroup() : group;
+  }
+
+  /** Whether the shard belongs in this group at some stage of the store's growth. */
+  public boolean mayHold(int shard) {
+    return group < groups
+        ? Store.groupOf(shard, groups) == group
+        : GroupLayout.withGroup(groups, group).groupOf(shard) == group;
+  }
+
   int own(int shard) {
-    if (shard > Store.SYSTEM_SHARD || Store.groupOf(shard, groups) != group) {
+    if (shard > Store.SYSTEM_SHARD || !mayHold(shard)) {
       throw new Malformed(
           "shard %d is not in group %d of %d; set the same number of groups on every node"
               .formatted(shard, group, groups));
@@ -269,7 +324,8 @@ public record RegionRules(int group, int groups) implements GroupRules {
     }
   }
 
-  private static final class Application implements Commit.Visitor {
+  private final class Application implements Commit.Visitor {
+    private final List<Redirect> redirects = new ArrayList<>(0);
     private final Tables tables;
     private final Tables.Writer writer;
     private final IntList stale = new IntArrayList();
@@ -288,6 +344,10 @@ public record RegionRules(int group, int groups) implements GroupRules {
     @Override
     public boolean batch(int shard, long epoch, long sequence) {
       ShardState state = tables.state(shard);
+      if (!serves(shard, state)) {
+        redirects.add(new Redirect(shard, whereIs(shard, state)));
+        return false;
+      }
       if (!current(epoch, leastEpoch, state)) {
         stale.add(shard);
         return false;

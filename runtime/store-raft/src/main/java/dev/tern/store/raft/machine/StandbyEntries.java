@@ -1,5 +1,9 @@
 package dev.tern.store.raft.machine;
 
+import dev.tern.core.standby.LogPoint;
+import dev.tern.core.standby.StandbyReply;
+import java.util.List;
+
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
@@ -39,7 +43,7 @@ public final class StandbyEntries {
     }
     int start = entry.position();
     Kind kind = entry.readEnum(RegionRules.KINDS);
-    if (kind == Kind.STANDBY || kind == Kind.FILL) {
+    if (kind == Kind.STANDBY || kind == Kind.FILL || kind == Kind.GROUPS || kind == Kind.ADOPT) {
       return null;
     }
     Output bytes =
@@ -108,24 +112,58 @@ public final class StandbyEntries {
     return bytes.length == 1 + 2 * Long.BYTES && Kind.isColdStart(bytes[Long.BYTES]);
   }
 
-  static void apply(ShippedEntry shipped, Tables tables, Tables.Writer writer) throws IOException {
+  static void apply(RegionRules rules, ShippedEntry shipped, Tables tables, Tables.Writer writer) throws IOException {
     Input entry = new Input(shipped.bytes());
     long term = entry.readLong();
     Kind kind = entry.readEnum(RegionRules.KINDS);
     var _ = needs(kind, entry);
-    RegionRules.changeShards(kind, term, entry, tables, writer);
+    rules.changeShards(kind, term, entry, tables, writer);
     writer.endBatch();
   }
 
   /** Reads what follows an entry's kind, if it bears needs. */
   static LogVector needs(Kind kind, Input entry) {
-    return kind == Kind.COMMIT_WITH_NEEDS ? LogVector.read(entry) : LogVector.NONE;
+    return kind == Kind.COMMIT_WITH_NEEDS || kind == Kind.MOVE ? LogVector.read(entry) : LogVector.NONE;
   }
 
   /** False for a spare's group, and for one that is half filled, whose rows may never have been. */
   public static boolean holdsWholeShards(TableMachine machine) throws IOException {
     StandbyHeader.Role role = machine.read(StandbyRows::roleOf);
     return role != StandbyHeader.Role.EMPTY && role != StandbyHeader.Role.SPARE;
+  }
+
+  /** Whether the group of a guest store has taken over. */
+  public static boolean isPromoted(TableMachine machine) throws IOException {
+    return machine.read(StandbyRows::roleOf) == StandbyHeader.Role.PROMOTED;
+  }
+
+  /**
+   * Has copies of a stopped standby's groups apply what they hold, as a promotion would. Until
+   * then one of them may have let a shard go that the next has yet to take.
+   *
+   * @param groups by number, with null for one of which there is no copy
+   */
+  public static void takeOver(List<@Nullable TableMachine> groups) throws IOException {
+    LogVector ends = LogVector.NONE;
+    for (int number = 0; number < groups.size(); number++) {
+      if (groups.get(number) instanceof TableMachine it && isStandby(it)) {
+        StandbyHeader header = applyTo(it, new StandbyRequest.Seal());
+        LogPoint end = header.through();
+        ends = ends.merge(LogVector.startOf(header.term(), Long.MAX_VALUE).raised(number, end.position(), end.history()));
+      }
+    }
+    for (TableMachine it : groups) {
+      while (it != null && isStandby(it)) {
+        applyTo(it, new StandbyRequest.TakeOver(ends));
+      }
+    }
+  }
+
+  private static StandbyHeader applyTo(TableMachine machine, StandbyRequest request) throws IOException {
+    Output entry = new Output();
+    write(request, entry);
+    byte[] reply = machine.apply(machine.appliedIndex() + 1, 0, new Input(entry.toBytes()));
+    return StandbyReply.read(new Input(reply)).header();
   }
 
   public static boolean isStandby(TableMachine machine) throws IOException {

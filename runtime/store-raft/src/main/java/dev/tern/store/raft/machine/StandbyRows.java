@@ -1,5 +1,7 @@
 package dev.tern.store.raft.machine;
 
+import dev.tern.store.raft.wire.GroupLedger;
+
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.standby.ShippedEntry;
@@ -72,6 +74,10 @@ final class StandbyRows implements StandbyGroup.Rows {
   byte[] take(Kind kind, Input entry) throws IOException {
     try {
       StandbyGroup group = new StandbyGroup(this);
+      if (kind == Kind.ADOPT) {
+        group.adopt();
+        return new byte[0];
+      }
       return (kind == Kind.FILL
               ? fill(group, FillStep.read(entry)).write(new Output())
               : group.apply(StandbyRequest.read(entry)).write(new Output()))
@@ -88,6 +94,7 @@ final class StandbyRows implements StandbyGroup.Rows {
       for (int shard = 0; shard <= Store.SYSTEM_SHARD; shard++) {
         writer.reset(shard, begin.shards().get(shard));
       }
+      ShardCustody.replaceAll(begin.moved(), tables, writer);
       state = new FillState(begin.term(), begin.at(), FillPage.Place.START);
     } else if (step instanceof FillStep.Advance advance
         && group.filling(advance.term())
@@ -159,7 +166,7 @@ final class StandbyRows implements StandbyGroup.Rows {
   @Override
   public void apply(ShippedEntry entry) {
     try {
-      StandbyEntries.apply(entry, tables, writer);
+      StandbyEntries.apply(rules, entry, tables, writer);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -172,16 +179,27 @@ final class StandbyRows implements StandbyGroup.Rows {
   }
 
   @Override
-  public void takeOver() {
+  public void takeOver(int groups) {
     for (int shard = 0; shard <= Store.SYSTEM_SHARD; shard++) {
-      if (Store.groupOf(shard, rules.groups()) == rules.group()) {
-        long epoch = tables.state(shard).epoch() + StandbyGroup.EPOCHS_SKIPPED;
-        writer.fence(shard, new ShardState(epoch, 0, 0).ended());
+      if (rules.serves(shard, tables.state(shard))) {
+        writer.fence(shard, promoted(tables.state(shard)));
       }
+    }
+    try {
+      new MoveRules(rules, tables, writer).startCold(StandbyRows::promoted);
+      if (rules.group() == 0) {
+        LedgerRow.add(GroupLedger.of(groups), rules, tables, writer);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
     // Every replica must draw the same.
     long id = new SplittableRandom(31 * header.through().stamp() + index).nextLong() | 1;
     ColdStartRow.write(id, tables, writer);
+  }
+
+  private static ShardState promoted(ShardState state) {
+    return new ShardState(state.epoch() + StandbyGroup.EPOCHS_SKIPPED, 0, 0).ended();
   }
 
   private static byte[] keyOf(long position) {

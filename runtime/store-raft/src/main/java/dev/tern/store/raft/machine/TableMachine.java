@@ -1,5 +1,7 @@
 package dev.tern.store.raft.machine;
 
+import java.util.concurrent.CopyOnWriteArrayList;
+
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
@@ -61,6 +63,8 @@ public final class TableMachine implements ReplicatedStateMachine {
 
   private volatile boolean halfApplied;
 
+  final List<ShardExport> exports = new CopyOnWriteArrayList<>();
+
   /** By shard, for the present tables. A snapshot from another replica brings its own files. */
   private final Map<Integer, Compacted> compacted = new ConcurrentHashMap<>();
 
@@ -102,9 +106,13 @@ public final class TableMachine implements ReplicatedStateMachine {
     Tables open = open();
     Check.that(index > open.appliedIndex(), "an entry would be applied twice, or out of order");
     Tables.Changes<byte[]> byRules = writer -> applyRules(index, term, entry, open, writer);
-    return CutEntries.isNext(entry)
-        ? cuts.apply(index, entry, byRules)
-        : open.apply(index, byRules);
+    int start = entry.position();
+    int length = entry.remaining();
+    byte[] result = CutEntries.isNext(entry) ? cuts.apply(index, entry, byRules) : open.apply(index, byRules);
+    for (ShardExport export : exports) {
+      export.applied(new Input(entry.array(), start, length));
+    }
+    return result;
   }
 
   @Override
@@ -223,6 +231,11 @@ public final class TableMachine implements ReplicatedStateMachine {
     }
   }
 
+  /** Whether the group is known not to serve a shard. It does not block. */
+  public boolean lacks(int shard) {
+    return tables instanceof Tables open && rules instanceof RegionRules it && !it.serves(shard, open.state(shard));
+  }
+
   public @Nullable Compacted compacted(int shard) {
     return compacted.get(shard);
   }
@@ -236,15 +249,7 @@ public final class TableMachine implements ReplicatedStateMachine {
     inUse.readLock().lock();
     try {
       Tables open = open();
-      long reached =
-          shard == Store.SYSTEM_SHARD
-              ? StandbyRows.settled(open)
-              : open.get(shard, StoreKeys.erasureMark()) instanceof byte[] it
-                  ? new Input(it).readLong()
-                  : 0;
-      // An erasure waits for a backup that was cut before it.
-      reached =
-          shard == Store.SYSTEM_SHARD ? reached : Math.min(reached, cuts.oldestErasureMark(shard));
+      long reached = shard == Store.SYSTEM_SHARD ? StandbyRows.settled(open) : erasedThrough(shard, open);
       if (reached >= mark) {
         open.compact(shard);
         if (shard != Store.SYSTEM_SHARD && StandbyRows.settled(open) > 0) {
@@ -255,6 +260,18 @@ public final class TableMachine implements ReplicatedStateMachine {
     } finally {
       inUse.readLock().unlock();
     }
+  }
+
+  /** It waits for a move of the shard to end, and for a backup that was cut before the mark. */
+  private long erasedThrough(int shard, Tables open) throws IOException {
+    ShardCustody custody = ShardCustody.of(shard, (RegionRules) rules, open);
+    long reached =
+        switch (custody.phase()) {
+          case HELD -> open.get(shard, StoreKeys.erasureMark()) instanceof byte[] it ? new Input(it).readLong() : 0;
+          case AWAY -> custody.erasedThrough;
+          case LEAVING, SEALED, ARRIVING, DISCARDING -> -1;
+        };
+    return Math.min(reached, cuts.oldestErasureMark(shard));
   }
 
   @Override
@@ -303,6 +320,7 @@ public final class TableMachine implements ReplicatedStateMachine {
     inUse.writeLock().lock();
     try {
       compacted.clear();
+      exports.forEach(ShardExport::close);
       Tables open = tables;
       tables = null;
       if (open != null) {

@@ -1,5 +1,8 @@
 package dev.tern.store.raft.node;
 
+import dev.tern.core.port.Loop;
+import java.util.function.Consumer;
+
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -15,6 +18,10 @@ import org.slf4j.LoggerFactory;
 public final class DiskWorkers implements AutoCloseable {
   interface FileChange {
     void run() throws IOException;
+  }
+
+  interface DiskRead<T> {
+    T run() throws IOException;
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(DiskWorkers.class);
@@ -40,6 +47,25 @@ public final class DiskWorkers implements AutoCloseable {
   /** Returns false if too much is queued already. */
   boolean read(Runnable task) {
     return offer(readers, task);
+  }
+
+  /** Reads in the background, and runs one of the two on the loop. */
+  <T> void read(Loop loop, DiskRead<T> reading, Consumer<T> then, Runnable failed) {
+    Runnable task =
+        () -> {
+          Runnable next = failed;
+          try {
+            T found = reading.run();
+            next = () -> then.accept(found);
+          } catch (IOException e) {
+            LOG.debug("A read failed: {}", e.toString());
+          } finally {
+            loop.execute(next);
+          }
+        };
+    if (!read(task)) {
+      loop.execute(failed);
+    }
   }
 
   /** As {@link #read}, for changes to files. They run in order. */

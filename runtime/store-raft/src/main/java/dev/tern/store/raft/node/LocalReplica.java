@@ -1,5 +1,7 @@
 package dev.tern.store.raft.node;
 
+import java.util.function.Consumer;
+
 import dev.tern.core.port.Address;
 import dev.tern.core.port.CutNumber;
 import dev.tern.store.raft.group.GroupSettings;
@@ -85,6 +87,11 @@ final class LocalReplica {
     return replica.caughtUp() ? machine : null;
   }
 
+  /** Logs an entry that this node has made itself, on the right side of any cut. */
+  void propose(byte[] entry, Consumer<ReplicaResult> done) {
+    replica.propose(machine instanceof TableMachine open ? open.toLog(entry) : entry, done);
+  }
+
   /** Call it each second. */
   void ageViews(DiskWorkers workers) {
     if (machine instanceof TableMachine open && open.hasViews()) {
@@ -97,10 +104,10 @@ final class LocalReplica {
   }
 
   /** Tells those who have just asked for the leader, if this replica has come to be it. */
-  void announceIfLeading(long nowMs) {
+  void announceIfLeading(long nowMs, int openGroups) {
     if (replica.leads() && servingMachine() != null) {
       GroupView view = view();
-      seekers.answerAll(nowMs, askedAtMs -> new Status(self, view, true, staysHome, askedAtMs));
+      seekers.answerAll(nowMs, askedAtMs -> new Status(self, view, true, staysHome, askedAtMs, openGroups));
     }
   }
 

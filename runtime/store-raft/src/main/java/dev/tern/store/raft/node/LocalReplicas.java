@@ -1,5 +1,9 @@
 package dev.tern.store.raft.node;
 
+import dev.tern.core.store.GroupLayout;
+import dev.tern.store.raft.wire.GroupLedger;
+import java.util.stream.IntStream;
+
 import static dev.tern.store.raft.wire.GroupView.DIRECTORY;
 
 import dev.tern.core.port.Address;
@@ -69,20 +73,20 @@ public final class LocalReplicas implements ReplicaOwner {
   private final IdentityAgent identity;
   private final StoreIdentity store;
   private final DiskMonitor monitor;
-  private final ReplicaPurge purge;
   private final CutNumber cutNumber;
   private final Map<Integer, LocalReplica> held = new ConcurrentHashMap<>();
 
   /** The groups that count on this node already, unlike those that it is only joining. */
   private final Set<Integer> needed = ConcurrentHashMap.newKeySet();
 
-  private final Map<Integer, GroupView> known = new TreeMap<>();
+  private final KnownGroups known;
   private final Map<Integer, Integer> plansAgainst = new HashMap<>();
   private final Set<Integer> closing = new HashSet<>();
 
   /** The groups that have a replica on this disk, whether it is open or not. */
   private final Set<Integer> onDisk = new HashSet<>();
 
+  private Runnable onChange = () -> {};
   private boolean stopped;
 
   /** Whether {@link #known} is more than the founding that a new disk has been told of. */
@@ -122,11 +126,11 @@ public final class LocalReplicas implements ReplicaOwner {
     workers = platform.workers();
     self = settings.self().address();
     folder = new StoreFolder(root);
+    known = new KnownGroups(self, settings.groups());
     ranSecondDirectory = SetAsideFiles.ranApart(folder.of(DIRECTORY));
     keptClaims = new ForkedDirectoryClaims(folder.of(DIRECTORY), self, loop, platform);
     monitor = new DiskMonitor(root, loop, workers, settings.replaceAfterMs());
     memory = platform.tables();
-    purge = new ReplicaPurge(platform.background());
     replicas =
         new Replicas(
             loop,
@@ -141,16 +145,19 @@ public final class LocalReplicas implements ReplicaOwner {
     InitialMembers.members(settings.founders(), settings.groups())
         .forEach(members -> founders.put(founders.size(), members));
     founders.put(DIRECTORY, store.cluster().founders().stream().map(FoundingDisk::node).toList());
-    founders.forEach((group, members) -> known.put(group, GroupView.leaderless(group, members)));
+    founders.forEach((group, members) -> known.put(GroupView.leaderless(group, members)));
     departed =
         new DepartedNodes(
             folder, workers, self.region(), identity.listedAbroad(), !directoryIsAtHome());
     informed = disk.foundsStore(self);
     for (PlacementPlan plan : folder.readLayout()) {
-      known.replace(plan.group(), plan.view());
+      known.put(plan.view());
       informed = true;
     }
-    for (int group : founders.keySet()) {
+    List<Integer> later =
+        IntStream.range(settings.groups(), GroupLayout.MOST_GROUPS).filter(folder::holds).boxed().toList();
+    later.stream().filter(it -> !known.has(it)).forEach(it -> known.put(known.hint(it)));
+    for (int group : Stream.concat(founders.keySet().stream(), later.stream()).toList()) {
       if (folder.isForeign(group, identityOf(group))) {
         throw new IdentityMismatch(
             "%s is a replica from another store than %s; move that folder away, and the node will catch up"
@@ -163,11 +170,13 @@ public final class LocalReplicas implements ReplicaOwner {
                 group,
                 members,
                 group == DIRECTORY ? disk.foundsDirectory(self) : disk.foundsStore(self)));
+    onDisk.addAll(later);
+    later.stream().filter(folder::founded).forEach(this::resumeLater);
     placed = !needed.isEmpty();
   }
 
   private void resume(int group, List<Address> founders, boolean foundingDisk) {
-    List<Address> members = hint(group).members();
+    List<Address> members = known.hint(group).members();
     if (foundingDisk && founders.contains(self) && !folder.founded(group)) {
       open(group, GroupSettings.founding(GroupView.nameOf(group), folder.of(group), founders));
     } else if (folder.holds(group)) {
@@ -230,17 +239,6 @@ public final class LocalReplicas implements ReplicaOwner {
     held.values().forEach(group -> group.replica().declareGone(node));
   }
 
-  /** See {@link ReplicaPurge}. */
-  public ReplicaPurge.PurgeProgress purge(int shard, long mark, boolean asSpare) {
-    int group = Store.groupOf(shard, settings.groups());
-    if (held.get(group) instanceof LocalReplica replica) {
-      return purge.advance(replica, asSpare ? Store.SYSTEM_SHARD : shard, mark);
-    }
-    return onDisk.contains(group) || closing.contains(group)
-        ? ReplicaPurge.PurgeProgress.NOT_READY
-        : ReplicaPurge.PurgeProgress.NO_REPLICA;
-  }
-
   public ReplicaSummary summary() {
     List<Integer> groups =
         Stream.concat(held.keySet().stream(), closing.stream()).sorted().toList();
@@ -252,8 +250,8 @@ public final class LocalReplicas implements ReplicaOwner {
         held.values().stream()
             .anyMatch(it -> !it.replica().caughtUp() && it.replica().leader() == null),
         groups,
-        members.isEmpty() ? hint(0).members() : members,
-        informed ? List.copyOf(known.values()) : List.of(),
+        members.isEmpty() ? known.hint(0).members() : members,
+        informed ? known.views() : List.of(),
         departed.retired(),
         departed.excused());
   }
@@ -267,13 +265,13 @@ public final class LocalReplicas implements ReplicaOwner {
 
   @Override
   public List<Address> mayHold(String group) {
-    int number = numberOf(group).orElseThrow();
+    int number = known.numberOf(group).orElseThrow();
     return withThoseAbroad(number, identity.mayHold(number), LogPosition.NONE);
   }
 
   @Override
   public List<Address> mayHaveTaken(String group, LogPosition log) {
-    int number = numberOf(group).orElseThrow();
+    int number = known.numberOf(group).orElseThrow();
     return withThoseAbroad(number, identity.mayHaveTaken(number, log), log);
   }
 
@@ -286,7 +284,7 @@ public final class LocalReplicas implements ReplicaOwner {
 
   @Override
   public List<Address> holders(String group) {
-    return identity.holders(numberOf(group).orElseThrow());
+    return identity.holders(known.numberOf(group).orElseThrow());
   }
 
   @Override
@@ -299,14 +297,15 @@ public final class LocalReplicas implements ReplicaOwner {
   }
 
   private boolean directoryIsAtHome() {
-    return hint(DIRECTORY).isAllIn(self.region());
+    return known.hint(DIRECTORY).isAllIn(self.region());
   }
 
   @Override
   public void needed(String group, List<Address> members, LogPosition log) {
-    if (numberOf(group).orElse(null) instanceof Integer number
+    if (known.numberOf(group).orElse(null) instanceof Integer number
+        && (number == DIRECTORY || number < known.ledger().running())
         && members.contains(self)
-        && log.reaches(committedElsewhere(number))
+        && log.reaches(known.committedElsewhere(number))
         && !stopped
         && !held.containsKey(number)
         && !closing.contains(number)) {
@@ -325,14 +324,14 @@ public final class LocalReplicas implements ReplicaOwner {
    */
   @Override
   public @Nullable ReplicaStatus standingWithoutReplica(String group) {
-    int number = numberOf(group).orElse(-1);
+    int number = known.numberOf(group).orElse(-1);
     if (onDisk.contains(number)) {
       return null;
     }
-    LogPosition at = committedElsewhere(number);
+    LogPosition at = known.committedElsewhere(number);
     return at.equals(LogPosition.NONE)
         ? null
-        : ReplicaStatus.withoutLog(at, GroupMembers.of(hint(number).members()));
+        : ReplicaStatus.withoutLog(at, GroupMembers.of(known.hint(number).members()));
   }
 
   @Override
@@ -341,27 +340,11 @@ public final class LocalReplicas implements ReplicaOwner {
       return null;
     }
     return Stream.concat(
-            Stream.of(hint(DIRECTORY)).filter(_ -> informed), identity.viewsOfNeighbours(DIRECTORY))
-        .map(it -> new PlannedMembers(GroupMembers.of(it.members()), committedIn(it)))
+            Stream.of(known.hint(DIRECTORY)).filter(_ -> informed), identity.viewsOfNeighbours(DIRECTORY))
+        .map(it -> new PlannedMembers(GroupMembers.of(it.members()), KnownGroups.committedIn(it)))
         .max(Comparator.comparing(PlannedMembers::committed))
         .filter(it -> it.roster().spansRegions())
         .orElse(null);
-  }
-
-  private static LogPosition committedIn(GroupView view) {
-    return view.committedIndex() == 0
-        ? LogPosition.NONE
-        : new LogPosition(view.term(), view.committedIndex());
-  }
-
-  /** An entry that the group had committed when this node was no member, if it knows of one. */
-  private LogPosition committedElsewhere(int group) {
-    GroupView view = known.get(group);
-    return view == null || view.members().contains(self) ? LogPosition.NONE : committedIn(view);
-  }
-
-  private Optional<Integer> numberOf(String group) {
-    return known.keySet().stream().filter(it -> GroupView.nameOf(it).equals(group)).findFirst();
   }
 
   public CompletableFuture<Void> awaitSpared(long limitMs) {
@@ -393,15 +376,39 @@ public final class LocalReplicas implements ReplicaOwner {
         .toList();
   }
 
-  /** Where a group was last said to be. It never names this node as the leader. */
-  GroupView hint(int group) {
-    GroupView view = known.getOrDefault(group, GroupView.leaderless(group, List.of()));
-    return self.equals(view.leader()) ? GroupView.leaderless(group, view.members()) : view;
+  /** The region's groups that have a replica on this disk, whether it is open or not. */
+  List<Integer> stored() {
+    return Stream.concat(onDisk.stream(), closing.stream()).filter(it -> it != DIRECTORY).sorted().distinct().toList();
   }
 
-  /** See {@link GroupView#spreadIndex}. */
-  long spreadIndex() {
-    return known.get(DIRECTORY) instanceof GroupView view ? view.spreadIndex() : 0;
+  public KnownGroups known() {
+    return known;
+  }
+
+  /** Says what to run when a replica here may have come to lead. */
+  void onChange(Runnable task) {
+    onChange = task;
+  }
+
+  /** Takes news of the store's groups, and founds those that this node is to. */
+  void learn(GroupLedger news) {
+    known.learn(news);
+    for (int group = settings.groups(); group < known.ledger().planned() && !stopped; group++) {
+      if (!held.containsKey(group) && !closing.contains(group)) {
+        resumeLater(group);
+      }
+    }
+  }
+
+  /** Until its founding is known to have ended, a founder's empty disk has forgotten nothing. */
+  private void resumeLater(int group) {
+    List<Address> founders = known.ledger().foundersOf(group);
+    if (founders.contains(self) && !folder.founded(group)) {
+      LOG.info("Founding {} on {}", GroupView.nameOf(group), founders);
+      open(group, GroupSettings.founding(GroupView.nameOf(group), folder.of(group), founders));
+    } else if (onDisk.contains(group)) {
+      resume(group, known.hint(0).members(), false);
+    }
   }
 
   void follow(List<PlacementPlan> plans) {
@@ -413,16 +420,16 @@ public final class LocalReplicas implements ReplicaOwner {
         noteMissingDirectory(plan);
         lookForSecondDirectory(plan);
       }
-      if (stopped || !plan.fresh() || !known.containsKey(plan.group()) || isForeign(plan)) {
+      if (stopped || !plan.fresh() || !known.has(plan.group()) || isForeign(plan)) {
         plansAgainst.remove(plan.group());
         continue;
       }
-      moved |= !informed || !sameNodes(hint(plan.group()).members(), plan.view().members());
+      moved |= !informed || !sameNodes(known.hint(plan.group()).members(), plan.view().members());
       informed = true;
       if (plan.group() != DIRECTORY) {
-        departed.moved(hint(plan.group()), plan.view());
+        departed.moved(known.hint(plan.group()), plan.view());
       }
-      known.put(plan.group(), plan.view());
+      known.put(plan.view());
       follow(plan);
     }
     placed =
@@ -431,15 +438,15 @@ public final class LocalReplicas implements ReplicaOwner {
                 && plans.stream()
                     .allMatch(it -> it.group() == DIRECTORY || it.fresh() || !it.includes(self)));
     departed.retire(identity.retiredByNeighbours());
-    departed.review(hint(DIRECTORY), identity.listedAbroad());
+    departed.review(known.hint(DIRECTORY), identity.listedAbroad());
     if (moved) {
-      List<PlacementPlan> hints = known.values().stream().map(PlacementPlan::hint).toList();
+      List<PlacementPlan> hints = known.views().stream().map(PlacementPlan::hint).toList();
       workers.attempt("note where the groups are", () -> folder.writeLayout(hints));
     }
   }
 
   /** Every region has groups of the same numbers, and shares only the directory. */
-  private boolean isForeign(PlacementPlan plan) {
+  boolean isForeign(PlacementPlan plan) {
     return plan.group() != DIRECTORY && !plan.view().isAllIn(self.region());
   }
 
@@ -522,11 +529,13 @@ public final class LocalReplicas implements ReplicaOwner {
         group == DIRECTORY ? new DirectoryRules() : new RegionRules(group, settings.groups());
     GroupSettings paced =
         group == DIRECTORY ? sized.wideArea() : sized.withBatchGapUs(settings.batchGapUs());
+    onDisk.add(group);
+    memory.shareAmong(stored().size());
     LocalReplica opened =
         new LocalReplica(group, self, rules, memory.storage(group), cutNumber, replicas, paced);
     held.put(group, opened);
-    onDisk.add(group);
-    opened.replica().onChange(() -> opened.announceIfLeading(loop.millis()));
+    opened.replica().onChange(() -> opened.announceIfLeading(loop.millis(), known.ledger().open()));
+    opened.replica().onChange(() -> onChange.run());
     opened
         .replica()
         .onChange(
@@ -557,6 +566,7 @@ public final class LocalReplicas implements ReplicaOwner {
             loop.execute(() -> onDisk.remove(number));
           }
           loop.execute(() -> closing.remove(number));
+          loop.execute(() -> memory.shareAmong(stored().size()));
         };
     group.replica().stop().whenComplete((closed, failure) -> workers.chore(finish));
   }

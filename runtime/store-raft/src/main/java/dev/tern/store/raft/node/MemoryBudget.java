@@ -13,13 +13,14 @@ import java.nio.file.Path;
 
 /**
  * Shares out a node's memory: a quarter to the block cache, an eighth to the directory's recent
- * writes, and the rest to those of as many groups as a founder holds.
+ * writes, and the rest to those of the groups that the node holds.
  */
 final class MemoryBudget implements StorePlatform.TableStorage {
   private final StoreSettings.WritePath writePath;
   private final BlockCache cache;
   private final long directoryBytes;
-  private final long groupBytes;
+  private final long groupsBytes;
+  private volatile int replicas;
 
   MemoryBudget(StoreSettings settings, Path folder) throws IOException {
     long eighth = settings.memoryBytes() / 8;
@@ -28,7 +29,13 @@ final class MemoryBudget implements StorePlatform.TableStorage {
     writePath = settings.writePath();
     cache = new BlockCache(2 * eighth, folder);
     directoryBytes = eighth;
-    groupBytes = 5 * eighth / Math.min(settings.groups(), evenShare);
+    groupsBytes = 5 * eighth;
+    replicas = Math.min(settings.groups(), evenShare);
+  }
+
+  @Override
+  public void shareAmong(int held) {
+    replicas = Math.max(1, held);
   }
 
   @Override
@@ -37,8 +44,8 @@ final class MemoryBudget implements StorePlatform.TableStorage {
       return folder -> new BufferedTables(folder, cache, directoryBytes, Compaction.TIERED);
     }
     return switch (writePath) {
-      case FOLDED -> folder -> new BufferedTables(folder, cache, groupBytes, Compaction.LEVELED);
-      case DIRECT -> folder -> new DirectTables(folder, cache, groupBytes);
+      case FOLDED -> folder -> new BufferedTables(folder, cache, () -> groupsBytes / replicas, Compaction.LEVELED);
+      case DIRECT -> folder -> new DirectTables(folder, cache, groupsBytes / replicas);
     };
   }
 

@@ -1,5 +1,8 @@
 package dev.tern.store.raft.node;
 
+import dev.tern.store.raft.adapter.ShardRoutes;
+import dev.tern.store.raft.placement.GroupCountPlanner;
+
 import static dev.tern.store.raft.wire.GroupView.DIRECTORY;
 
 import dev.tern.api.spi.Input;
@@ -48,7 +51,13 @@ public final class PlacementAgent {
   private final StoreSettings settings;
   private final LocalReplicas holdings;
   private final DiskWorkers workers;
-  private final GroupClient firstGroup;
+  private final ShippingService shipping;
+  private final ShardRoutes routes;
+  private final ShardMover mover;
+
+  /** Null if the shards are in a database. */
+  private final @Nullable StoreGrowth growth;
+
   private final GroupClient directoryGroup;
   private final CompletableFuture<Void> drained = new CompletableFuture<>();
 
@@ -57,6 +66,7 @@ public final class PlacementAgent {
   private Layout followed = new Layout(0, List.of());
 
   private @Nullable RegionPlanner regionPlanner;
+  private @Nullable GroupCountPlanner countPlanner;
   private Layout published = new Layout(0, List.of());
   private @Nullable PlacementPlan relayed;
   private long relayedAtMs;
@@ -72,8 +82,10 @@ public final class PlacementAgent {
       Network network,
       StoreSettings settings,
       LocalReplicas holdings,
-      DiskWorkers workers) {
-    this.workers = workers;
+      ShippingService shipping,
+      StorePlatform platform) {
+    this.workers = platform.workers();
+    this.shipping = shipping;
     this.loop = loop;
     this.settings = settings;
     this.holdings = holdings;
@@ -88,9 +100,12 @@ public final class PlacementAgent {
             .toList();
     List<Address> world =
         Stream.concat(region.stream(), settings.directoryFounders().stream()).distinct().toList();
-    firstGroup = new GroupClient(loop, network, self, 0, region);
+    routes = new ShardRoutes(loop, network, self, region, settings.groups());
     directoryGroup = new GroupClient(loop, network, self, DIRECTORY, world);
-    network.onDisconnect(firstGroup::disconnected);
+    mover = new ShardMover(loop, workers, routes, holdings, settings);
+    holdings.onChange(mover::round);
+    growth = platform.database().holdsShards() ? null : new StoreGrowth(loop, workers, holdings, routes, new RaftDirectory(loop, directoryGroup), settings);
+    network.onDisconnect(routes::disconnected);
     network.onDisconnect(directoryGroup::disconnected);
     round = loop.scheduleMs(0, this::round);
   }
@@ -105,12 +120,20 @@ public final class PlacementAgent {
   }
 
   public void receive(ToCaller reply) {
-    (reply.group() == DIRECTORY ? directoryGroup : firstGroup).receive(reply);
+    if (reply.group() == DIRECTORY) {
+      directoryGroup.receive(reply);
+    } else {
+      routes.receive(reply);
+    }
   }
 
   /** As the region's planner, takes a node's report. */
   public void plan(Peer from, Report report) {
     if (regionPlanner != null) {
+      if (report.node().region().equals(settings.self().address().region())) {
+        // Group 0 may be on old disks, and must not found a group again.
+        holdings.known().learn(report.groups());
+      }
       regionPlanner.heard(report, loop.millis());
       boolean current = report.layoutVersion() == published.version();
       from.send(current ? new Layout(published.version(), List.of()) : published);
@@ -122,6 +145,9 @@ public final class PlacementAgent {
       followed = layout;
     }
     if (layout.version() == followed.version()) {
+      if (followed.plans().stream().noneMatch(holdings::isForeign)) {
+        holdings.learn(followed.groups());
+      }
       holdings.follow(followed.plans());
       if (draining
           && holdings.empty()
@@ -166,7 +192,8 @@ public final class PlacementAgent {
       holdings.keptClaims().pursue(new RaftDirectory(loop, directoryGroup));
     }
     StoreSettings.Node self = settings.self();
-    firstGroup.tell(
+    mover.round();
+    routes.client(0).tell(
         new Report(
             self.address(),
             self.zone(),
@@ -175,7 +202,7 @@ public final class PlacementAgent {
             holdings.checkDisk().failing(),
             loop.lagMicros(),
             holdings.led(),
-            followed.version()));
+            followed.version(), holdings.known().ledger(), holdings.known().shipped()));
   }
 
   private void planRegion() {
@@ -184,19 +211,24 @@ public final class PlacementAgent {
       return;
     }
     long now = loop.millis();
-    if (regionPlanner == null) {
-      List<GroupView> known =
-          IntStream.range(0, settings.groups()).mapToObj(holdings::hint).toList();
+    KnownGroups groups = holdings.known();
+    List<GroupView> known = IntStream.range(0, groups.count()).mapToObj(groups::hint).toList();
+    if (regionPlanner == null || countPlanner == null) {
       regionPlanner =
           new RegionPlanner(known, holdings::mayMoveOnto, settings.replaceAfterMs(), now);
+      countPlanner = new GroupCountPlanner(regionPlanner, settings.groups());
     }
+    regionPlanner.follow(known, groups.ledger(), now);
     List<PlacementPlan> plans = new ArrayList<>(regionPlanner.plan(now));
     boolean fresh = now - relayedAtMs < DIRECTORY_PLAN_FRESH_MS;
     PlacementPlan forDirectory =
-        relayed != null && fresh ? relayed : PlacementPlan.hint(holdings.hint(DIRECTORY));
+        relayed != null && fresh ? relayed : PlacementPlan.hint(holdings.known().hint(DIRECTORY));
     plans.add(forDirectory);
-    if (!plans.equals(published.plans())) {
-      published = new Layout(loop.random().nextLong(), plans);
+    if (!plans.equals(published.plans()) || !groups.ledger().equals(published.groups())) {
+      published = new Layout(loop.random().nextLong(), plans, groups.ledger());
+    }
+    if (growth != null) {
+      growth.round(countPlanner, shipping.agent());
     }
     if (StoreSettings.siteTermOf(settings.founders()) > 0) {
       return; // A guest store is on the machines of a region that has a member of the directory.
@@ -205,7 +237,7 @@ public final class PlacementAgent {
         .offer(
             settings.self().address().region(),
             forDirectory.view().members(),
-            holdings.spreadIndex())
+            holdings.known().spreadIndex())
         .ifPresent(directoryGroup::tell);
   }
 

@@ -1,5 +1,7 @@
 package dev.tern.store.raft.node;
 
+import dev.tern.core.store.GroupLayout;
+
 import dev.tern.store.raft.config.StoreSettings;
 import dev.tern.store.raft.group.SetAsideFiles;
 import dev.tern.store.raft.group.StoppedReplica;
@@ -34,6 +36,11 @@ final class ReplicaCopies implements AutoCloseable {
     this.scratch = scratch;
     this.memory = memory;
     this.background = background;
+  }
+
+  /** No store has more. */
+  int mostGroups() {
+    return Math.max(store.fixed().groups(), GroupLayout.MOST_GROUPS);
   }
 
   /** Every replica of the group that the nodes hold or have kept aside, with its own folder. */

@@ -60,7 +60,7 @@ public final class ReplicaService {
     boolean serves = group != null && group.servingMachine() != null;
     GroupView view = group != null && serves ? group.view() : lastKnown(where.group(), group);
     boolean staysHome = group != null && group.staysHome;
-    from.send(new Status(self, view, serves, staysHome, where.askedAtMs()));
+    from.send(new Status(self, view, serves, staysHome, where.askedAtMs(), holdings.known().ledger().open()));
     if (group != null && !group.replica().leads()) {
       group.seekers.asked(from, where.askedAtMs(), loop.millis());
     }
@@ -68,7 +68,7 @@ public final class ReplicaService {
 
   /** A replica's log may be all that knows where its group went just before this node crashed. */
   private GroupView lastKnown(int number, @Nullable LocalReplica group) {
-    GroupView hint = holdings.hint(number);
+    GroupView hint = holdings.known().hint(number);
     if (group == null) {
       return hint;
     }
@@ -135,6 +135,7 @@ public final class ReplicaService {
   /** As a guest store, logs what a region has shipped. Any thread may call it. */
   public void logShipped(int number, long id, byte[] entry, GuestDesk.Answer answer) {
     LocalReplica group = holdings.get(number);
+    holdings.known().noteShipped(number);
     if (group == null
         || !group.replica().leads()
         || !(group.rules() instanceof RegionRules rules)) {
@@ -168,8 +169,8 @@ public final class ReplicaService {
   }
 
   /** Has each group that is held here take no more that is shipped, for a few seconds. */
-  public void giveWay(int groups) {
-    for (int number = 0; number < groups; number++) {
+  public void giveWay() {
+    for (int number : holdings.stored()) {
       if (holdings.get(number) instanceof LocalReplica group) {
         group.replica().announceShortage();
       }

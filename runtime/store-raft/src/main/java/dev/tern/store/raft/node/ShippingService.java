@@ -39,7 +39,6 @@ public final class ShippingService {
   private final Path folder;
   private final LocalReplicas holdings;
   private final DiskWorkers workers;
-  private final int groups;
   private @Nullable StandbyAgent agent;
   private List<LedGroup> led = List.of();
   private boolean running;
@@ -47,12 +46,11 @@ public final class ShippingService {
   private volatile long roomBytes = MOST_LOG_BYTES;
 
   public ShippingService(
-      Loop loop, Path folder, LocalReplicas holdings, DiskWorkers workers, int groups) {
+      Loop loop, Path folder, LocalReplicas holdings, DiskWorkers workers) {
     this.loop = loop;
     this.folder = folder;
     this.holdings = holdings;
     this.workers = workers;
-    this.groups = groups;
   }
 
   /** Until this is called, nothing is shipped. */
@@ -66,6 +64,11 @@ public final class ShippingService {
         };
     shipping.onPlan(() -> loop.execute(wake));
     wake.run();
+  }
+
+  /** Null until the node has a standby loop. */
+  @Nullable StandbyAgent agent() {
+    return agent;
   }
 
   void grew() {
@@ -127,13 +130,13 @@ public final class ShippingService {
       measureAtMs = loop.millis() + MEASURE_EVERY_MS;
       workers.chore(() -> roomBytes = DurableFolders.usableBytes(folder) / DISK_PARTS);
     }
-    int[] held = IntStream.range(0, groups).filter(it -> holdings.get(it) != null).toArray();
+    List<Integer> held = holdings.stored().stream().filter(it -> holdings.get(it) != null).toList();
     List<LedGroup> now = new ArrayList<>();
     for (int group : held) {
       LocalReplica local = Objects.requireNonNull(holdings.get(group));
       Replica replica = local.replica();
       replica.keepLogFrom(
-          shipping.neededFrom(group), Math.min(MOST_LOG_BYTES, roomBytes / held.length));
+          shipping.neededFrom(group), Math.min(MOST_LOG_BYTES, roomBytes / held.size()));
       if (replica.leadersLog() instanceof CommittedLog log
           && local.servingMachine() instanceof TableMachine machine) {
         now.add(new LedGroup(group, log, machine, replica.members()));

@@ -22,7 +22,7 @@ public final class StoppedLogs implements AutoCloseable {
         new ReplicaCopies(
             store, new MemoryBudget(settings, scratch), BackgroundJobs.threads(), scratch);
     try {
-      for (int group = 0; group < store.fixed().groups(); group++) {
+      for (int group = 0; group < copies.mostGroups(); group++) {
         groups.add(
             copies.open(group, nodes).keySet().stream()
                 .map(it -> new StoppedLog(it.committedLog()))

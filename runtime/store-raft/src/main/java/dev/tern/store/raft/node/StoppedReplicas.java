@@ -1,5 +1,9 @@
 package dev.tern.store.raft.node;
 
+import dev.tern.core.Limits;
+import dev.tern.store.raft.machine.ShardCustody;
+import java.util.stream.IntStream;
+
 import dev.tern.core.port.Address;
 import dev.tern.core.store.StoppedStore;
 import dev.tern.core.store.Store;
@@ -26,11 +30,16 @@ public final class StoppedReplicas implements StoppedStore {
   /** A stopped node, and the folder of its store. */
   public record Node(Address address, Path folder) {}
 
+  /** One history of a group, and how each shard stands in it. */
+  private record History(int group, TableMachine machine, List<ShardCustody> shards) {}
+
   private final StoreIdentity store;
   private final ReplicaCopies copies;
 
-  /** For each group, a machine for each of its histories. */
-  private final List<List<TableMachine>> machines = new ArrayList<>();
+  /** The latest group first, and the best history of each. */
+  private final List<History> histories = new ArrayList<>();
+
+  private final boolean standby;
 
   /**
    * @param scratch a folder of its own with room for copies of the replicas, deleted on closing
@@ -64,8 +73,22 @@ public final class StoppedReplicas implements StoppedStore {
     this.store = store;
     copies = new ReplicaCopies(store, memory, background, scratch);
     try {
-      for (int group = 0; group < store.fixed().groups(); group++) {
-        machines.add(read(group, nodes, progress));
+      List<List<TableMachine>> groups = new ArrayList<>();
+      for (int group = 0; group < copies.mostGroups(); group++) {
+        groups.add(read(group, nodes, progress));
+      }
+      standby = !groups.getFirst().isEmpty() && StandbyEntries.isStandby(groups.getFirst().getFirst());
+      if (groups.stream().skip(store.fixed().groups()).anyMatch(it -> !it.isEmpty())) {
+        StandbyEntries.takeOver(groups.stream().map(it -> it.isEmpty() ? null : it.getFirst()).toList());
+      }
+      for (int group = groups.size() - 1; group >= 0; group--) {
+        for (TableMachine machine : groups.get(group)) {
+          histories.add(new History(group, machine, ShardCustody.allOf(machine)));
+        }
+      }
+      long lost = IntStream.range(0, Limits.SHARDS).filter(it -> machinesOf(it).isEmpty()).count();
+      if (lost > 0) {
+        progress.accept("No group on these nodes holds " + lost + " of the shards.");
       }
     } catch (IOException | RuntimeException e) {
       close();
@@ -76,6 +99,10 @@ public final class StoppedReplicas implements StoppedStore {
   private List<TableMachine> read(int group, List<Node> nodes, Consumer<String> progress)
       throws IOException {
     Map<StoppedReplica, Path> found = copies.open(group, nodes);
+    boolean founding = group < store.fixed().groups();
+    if (found.isEmpty() && !founding) {
+      return List.of();
+    }
     List<StoppedReplica> histories = StoppedReplica.histories(List.copyOf(found.keySet()));
     found.forEach((replica, folder) -> progress.accept(folder + describe(replica)));
     for (StoppedReplica replica : found.keySet()) {
@@ -92,8 +119,10 @@ public final class StoppedReplicas implements StoppedStore {
     }
     List<TableMachine> replayed = new ArrayList<>();
     for (StoppedReplica replica : histories) {
-      replayed.add((TableMachine) replica.replay());
-      if (!StandbyEntries.holdsWholeShards(replayed.getLast())) {
+      TableMachine machine = (TableMachine) replica.replay();
+      if (StandbyEntries.holdsWholeShards(machine)) {
+        replayed.add(machine);
+      } else if (founding) {
         throw new IOException(GroupView.nameOf(group) + " is a spare's, or was still being filled");
       }
     }
@@ -108,8 +137,8 @@ public final class StoppedReplicas implements StoppedStore {
 
   @Override
   public List<Store.Entry> entries(int shard) {
-    List<TableMachine> histories = machinesOf(shard);
-    return histories.isEmpty() ? List.of() : entries(histories.getFirst(), shard);
+    List<TableMachine> whole = machinesOf(shard);
+    return whole.isEmpty() ? List.of() : entries(whole.getFirst(), shard);
   }
 
   @Override
@@ -119,16 +148,16 @@ public final class StoppedReplicas implements StoppedStore {
 
   @Override
   public boolean isStandby() {
-    try {
-      return !machines.getFirst().isEmpty()
-          && StandbyEntries.isStandby(machines.getFirst().getFirst());
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    return standby;
   }
 
+  /** A sealed shard is no rival of the group that has taken it. */
   private List<TableMachine> machinesOf(int shard) {
-    return machines.get(Store.groupOf(shard, store.fixed().groups()));
+    List<History> whole = histories.stream().filter(it -> it.shards().get(shard).isWhole()).toList();
+    return whole.stream()
+        .filter(it -> it.group() == whole.getFirst().group() || it.shards().get(shard).phase() != ShardCustody.Phase.SEALED)
+        .map(History::machine)
+        .toList();
   }
 
   private static List<Store.Entry> entries(TableMachine machine, int shard) {

@@ -36,6 +36,9 @@ public record StorePlatform(
   public interface TableStorage extends AutoCloseable {
     TableMachine.Storage storage(int group);
 
+    /** Says of how many of the region's groups the node has a replica. */
+    default void shareAmong(int replicas) {}
+
     @Override
     void close();
   }

@@ -1,5 +1,8 @@
 package dev.tern.store.raft.placement;
 
+import dev.tern.store.raft.wire.GroupLedger;
+import java.util.Collections;
+
 import dev.tern.core.Check;
 import dev.tern.core.port.Address;
 import dev.tern.store.raft.wire.GroupView;
@@ -30,8 +33,11 @@ public final class RegionPlanner {
 
   private final StoreNodes roster;
   private final Predicate<Address> allowed;
-  private final PlacementPlan[] plans;
-  private final long[] reportedAtMs;
+  private PlacementPlan[] plans = {};
+  private long[] reportedAtMs = {};
+
+  /** The groups from this one on are being founded, and keep their first members until then. */
+  private int running = Integer.MAX_VALUE;
 
   // Counted afresh for each round.
   private final Map<Address, Integer> replicas = new HashMap<>();
@@ -47,9 +53,22 @@ public final class RegionPlanner {
       List<GroupView> known, Predicate<Address> allowed, long replaceAfterMs, long nowMs) {
     this.allowed = allowed;
     roster = new StoreNodes(nowMs, replaceAfterMs);
-    plans = known.stream().map(PlacementPlan::hint).toArray(PlacementPlan[]::new);
-    reportedAtMs = new long[plans.length];
-    Arrays.fill(reportedAtMs, nowMs - StoreNodes.FRESH_MS);
+    add(known, nowMs);
+  }
+
+  /** Takes in the groups that it does not plan for yet. */
+  public void follow(List<GroupView> known, GroupLedger ledger, long nowMs) {
+    add(known, nowMs);
+    running = ledger.running();
+  }
+
+  private void add(List<GroupView> known, long nowMs) {
+    for (int group = plans.length; group < known.size(); group++) {
+      plans = Arrays.copyOf(plans, group + 1);
+      plans[group] = PlacementPlan.hint(known.get(group));
+      reportedAtMs = Arrays.copyOf(reportedAtMs, group + 1);
+      reportedAtMs[group] = nowMs - StoreNodes.FRESH_MS;
+    }
   }
 
   public void heard(Report report, long nowMs) {
@@ -117,6 +136,41 @@ public final class RegionPlanner {
     return roster.settled() || !usable.isEmpty()
         ? Optional.of(new Offer(region, usable, unwanted, slow, spreadIndex))
         : Optional.empty();
+  }
+
+  StoreNodes roster() {
+    return roster;
+  }
+
+  /** Whether a majority of the group holds an entry. */
+  boolean hasCommitted(int group) {
+    return group < plans.length && plans[group].fresh() && plans[group].view().committedIndex() > 0;
+  }
+
+  /** The nodes that could found a group. */
+  List<Address> candidates() {
+    return roster.usableNodes().stream().filter(allowed).toList();
+  }
+
+  /** A new group has as many members as group 0, and at most three. */
+  boolean canFound() {
+    return roster.settled() && plans[0].fresh() && candidates().size() >= foundingSize();
+  }
+
+  private int foundingSize() {
+    return Math.min(InitialMembers.REPLICAS, plans[0].view().members().size());
+  }
+
+  /** They count for the rest of the round. */
+  List<Address> chooseFounders() {
+    List<Address> members = new ArrayList<>();
+    List<Address> left = new ArrayList<>(candidates());
+    while (members.size() < foundingSize()) {
+      members.add(Collections.min(left, Comparator.comparingLong((Address node) -> sharingZone(node, members)).thenComparingInt(this::load)));
+      left.remove(members.getLast());
+      replicas.merge(members.getLast(), 1, Integer::sum);
+    }
+    return members;
   }
 
   private Optional<List<Address>> repair(PlacementPlan plan, List<Address> usable) {
@@ -231,7 +285,7 @@ public final class RegionPlanner {
   }
 
   private List<PlacementPlan> steadyPlans() {
-    return Arrays.stream(plans).filter(plan -> plan.fresh() && !plan.moving()).toList();
+    return Arrays.stream(plans).filter(plan -> plan.fresh() && !plan.moving() && plan.group() < running).toList();
   }
 
   private List<PlacementPlan> healthyPlans() {

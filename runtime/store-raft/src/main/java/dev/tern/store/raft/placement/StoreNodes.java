@@ -99,6 +99,10 @@ final class StoreNodes {
         .toList();
   }
 
+  int shippedGroups() {
+    return nodes.values().stream().mapToInt(it -> it.report().shippedGroups()).max().orElse(0);
+  }
+
   String zone(Address node) {
     Heard heard = nodes.get(node);
     return heard == null ? "" : heard.report().zone();

@@ -1,5 +1,7 @@
 package dev.tern.store.raft.standby;
 
+import java.util.concurrent.Executor;
+
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.directory.Standby;
@@ -55,15 +57,13 @@ public final class StandbyAgent implements AutoCloseable {
   private final Network network;
   private final GuestDesk desk;
   private final HolderClient holders;
-  private final ExecutorService reader =
-      Executors.newSingleThreadExecutor(
-          Thread.ofPlatform().name("tern-standby-fill").daemon().factory());
+  private final Executor reader;
   private final Map<Integer, Shipment> shipments = new TreeMap<>();
   private final Map<Integer, Long> keepFrom = new ConcurrentHashMap<>();
   private final AtomicBoolean gathering = new AtomicBoolean();
   private List<LedGroup> led = List.of();
-  private Topology topology = Topology.EMPTY;
-  private int region;
+  private volatile Topology topology = Topology.EMPTY;
+  private volatile int region;
   private volatile long nextSpanAtMs;
   private volatile Standby plan = Standby.NEVER;
   private volatile Map<Integer, ShippingProgress> progress = Map.of();
@@ -71,6 +71,12 @@ public final class StandbyAgent implements AutoCloseable {
 
   /** Takes over the STANDBY protocol of the loop, which is that of {@link #ENDPOINT}. */
   public StandbyAgent(Loop loop, Network network, GuestDesk desk) {
+    this(loop, network, desk, Executors.newSingleThreadExecutor(Thread.ofPlatform().name("tern-standby-fill").daemon().factory()));
+  }
+
+  /** {@code reader} runs what waits for the tables. */
+  public StandbyAgent(Loop loop, Network network, GuestDesk desk, Executor reader) {
+    this.reader = reader;
     this.loop = loop;
     this.network = network;
     this.desk = desk;
@@ -95,6 +101,16 @@ public final class StandbyAgent implements AutoCloseable {
           renew();
           onPlan.run();
         });
+  }
+
+  /** The latest that it has been given. */
+  public Topology topology() {
+    return topology;
+  }
+
+  /** The id of this node's region, or 0 if it has not been told. */
+  public int region() {
+    return region;
   }
 
   /** The plan for this node's region. */
@@ -166,7 +182,9 @@ public final class StandbyAgent implements AutoCloseable {
   /** Call it once the loop has ended. */
   @Override
   public void close() {
-    reader.shutdown();
+    if (reader instanceof ExecutorService pool) {
+      pool.shutdown();
+    }
   }
 
   private void renew() {

@@ -101,7 +101,7 @@ final class StandbyFill {
     } else if (log.pointAt(position) instanceof LogPoint at) {
       LOG.info("Filling the standby of {}", GroupView.nameOf(group.group()));
       send(
-          new FillStep.Begin(term, at, start.shards()),
+          new FillStep.Begin(term, at, start.shards(), start.moved()),
           0,
           expecting(at, FillPage.Place.START, this::goOn));
     } else {

@@ -1,5 +1,7 @@
 package dev.tern.store.raft.table;
 
+import java.util.function.LongSupplier;
+
 import dev.tern.api.View;
 import dev.tern.api.spi.Input;
 import dev.tern.core.Check;
@@ -94,8 +96,8 @@ public final class BufferedTables implements Tables {
 
   private final RocksDatabase database;
   private final AppliedState progress;
-  private final long memoryBytes;
-  private final long overlayBytes;
+  private final LongSupplier shareBytes;
+  private final double overlayPart;
   private final KeyFamilyIndex.Demand demand = new KeyFamilyIndex.Demand();
   private final SlabPool slabs = new SlabPool();
 
@@ -130,10 +132,16 @@ public final class BufferedTables implements Tables {
 
   public BufferedTables(Path folder, BlockCache cache, long memoryBytes, Compaction compaction)
       throws IOException {
+    this(folder, cache, () -> memoryBytes, compaction);
+  }
+
+  /** With memory that changes as the node's other replicas come and go. */
+  public BufferedTables(Path folder, BlockCache cache, LongSupplier shareBytes, Compaction compaction)
+      throws IOException {
     database = new RocksDatabase(folder, cache, UNUSED_MEMTABLE_BYTES, compaction, true);
     // A little different on each replica, so that they do not all fold at the same entry.
-    overlayBytes = (long) (memoryBytes * ThreadLocalRandom.current().nextDouble(0.6, 0.67));
-    this.memoryBytes = memoryBytes;
+    overlayPart = ThreadLocalRandom.current().nextDouble(0.6, 0.67);
+    this.shareBytes = shareBytes;
     Arrays.setAll(shardLocks, shard -> new ReentrantLock());
     layers = new Layers(new Memtable(slabs), List.of(), database.pin(), KeyFamilyIndex.NONE);
     try {
@@ -155,7 +163,8 @@ public final class BufferedTables implements Tables {
     try {
       requireWholeEntries();
       long heldBytes = layers.bytes();
-      if (layers.open().bytes() >= overlayBytes || heldBytes >= memoryBytes) {
+      long memoryBytes = shareBytes.getAsLong();
+      if (layers.open().bytes() >= memoryBytes * overlayPart || heldBytes >= memoryBytes) {
         retryFailedFold();
         awaitFold();
         freeze(null);

@@ -119,6 +119,12 @@ public final class DirectTables implements Tables {
     }
 
     @Override
+    public void reset(int moved, ShardState state) {
+      put(AppliedState.stateRow(moved, state));
+      progress.reset(moved, state);
+    }
+
+    @Override
     public void batch(int next, ShardState state) {
       shard = next;
       put(AppliedState.stateRow(shard, state));

@@ -1,5 +1,9 @@
 package dev.tern.store.raft.table;
 
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
+import dev.tern.core.store.GroupLayout;
+
 /**
  * How far a shard has come.
  *
@@ -7,7 +11,7 @@ package dev.tern.store.raft.table;
  * @param sequence the last batch applied in this epoch, unless that {@link #hasEnded}
  */
 public record ShardState(long epoch, long assignment, long sequence) {
-  static final ShardState UNFENCED = new ShardState(0, 0, 0);
+  public static final ShardState UNFENCED = new ShardState(0, 0, 0);
 
   private static final long ENDED = Long.MAX_VALUE;
 
@@ -26,5 +30,27 @@ public record ShardState(long epoch, long assignment, long sequence) {
 
   public ShardState advanced() {
     return new ShardState(epoch, assignment, sequence + 1);
+  }
+
+  /** In a group that sends callers to another. Its epoch is never 0, so that it is saved. */
+  public ShardState awayIn(int group) {
+    return new ShardState(Math.max(1, epoch), Long.MAX_VALUE - group, ENDED);
+  }
+
+  public boolean isAway() {
+    return hasEnded() && assignment > Long.MAX_VALUE - GroupLayout.MOST_GROUPS;
+  }
+
+  /** Of one that {@link #isAway}. */
+  public int otherGroup() {
+    return (int) (Long.MAX_VALUE - assignment);
+  }
+
+  public static ShardState read(Input in) {
+    return new ShardState(in.readVarLong(), in.readVarLong(), in.readVarLong());
+  }
+
+  public Output write(Output out) {
+    return out.writeVarLong(epoch).writeVarLong(assignment).writeVarLong(sequence);
   }
 }

@@ -26,7 +26,7 @@ public interface Tables extends AutoCloseable {
     /** Sets a shard's state, with no writes. */
     void fence(int shard, ShardState state);
 
-    /** As {@link #fence}, for a standby that is filled anew, so that the state may go back. */
+    /** As {@link #fence}, for a shard that moves or is filled anew, whose state may go back. */
     default void reset(int shard, ShardState state) {
       fence(shard, state);
     }

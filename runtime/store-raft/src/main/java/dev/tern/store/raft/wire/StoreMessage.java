@@ -25,7 +25,8 @@ public sealed interface StoreMessage extends Message {
               GroupView.read(in),
               in.readBoolean(),
               in.readBoolean(),
-              in.readLong());
+              in.readLong(),
+              in.readVarInt());
       case Request.TAG ->
           new Request(in.readVarInt(), in.readVarLong(), in.readEnum(Action.ALL), in.readBytes());
       case Response.TAG -> new Response(in.readVarInt(), ReplicaReply.read(in));
@@ -40,8 +41,10 @@ public sealed interface StoreMessage extends Message {
               in.readBoolean(),
               in.readVarInt(),
               in.readList(GroupView::read),
-              in.readLong());
-      case Layout.TAG -> new Layout(in.readLong(), in.readList(PlacementPlan::read));
+              in.readLong(),
+              GroupLedger.read(in),
+              in.readVarInt());
+      case Layout.TAG -> new Layout(in.readLong(), in.readList(PlacementPlan::read), GroupLedger.read(in));
       case Offer.TAG ->
           new Offer(
               in.readString(),
@@ -75,7 +78,7 @@ public sealed interface StoreMessage extends Message {
    * @param serves whether the sender has a replica that has caught up
    * @param staysHome whether the directory's topology has no other active region to spread to
    */
-  record Status(Address from, GroupView view, boolean serves, boolean staysHome, long askedAtMs)
+  record Status(Address from, GroupView view, boolean serves, boolean staysHome, long askedAtMs, int openGroups)
       implements ToCaller {
     static final int TAG = 1;
 
@@ -88,7 +91,7 @@ public sealed interface StoreMessage extends Message {
     public void write(Output out) {
       from.write(out.writeByte(TAG));
       view.write(out);
-      out.writeBoolean(serves).writeBoolean(staysHome).writeLong(askedAtMs);
+      out.writeBoolean(serves).writeBoolean(staysHome).writeLong(askedAtMs).writeVarLong(openGroups);
     }
   }
 
@@ -162,6 +165,7 @@ public sealed interface StoreMessage extends Message {
    *
    * @param led the groups that it leads
    * @param layoutVersion of the last {@link Layout} that it got
+   * @param shippedGroups in a guest store, how many its region has been seen to ship
    */
   record Report(
       Address node,
@@ -171,7 +175,9 @@ public sealed interface StoreMessage extends Message {
       boolean diskFailing,
       int lagMicros,
       List<GroupView> led,
-      long layoutVersion)
+      long layoutVersion,
+      GroupLedger groups,
+      int shippedGroups)
       implements StoreMessage {
     static final int TAG = 6;
 
@@ -180,16 +186,22 @@ public sealed interface StoreMessage extends Message {
       node.write(out.writeByte(TAG));
       out.writeString(zone).writeBoolean(ready).writeBoolean(draining).writeBoolean(diskFailing);
       out.writeVarLong(lagMicros).writeList(led, GroupView::write).writeLong(layoutVersion);
+      groups.write(out).writeVarLong(shippedGroups);
     }
   }
 
   /** Answers a {@link Report} with every group's plan, or with none if the version is the same. */
-  record Layout(long version, List<PlacementPlan> plans) implements StoreMessage {
+  record Layout(long version, List<PlacementPlan> plans, GroupLedger groups) implements StoreMessage {
     static final int TAG = 7;
+
+    /** One with no news of the groups. */
+    public Layout(long version, List<PlacementPlan> plans) {
+      this(version, plans, GroupLedger.of(0));
+    }
 
     @Override
     public void write(Output out) {
-      out.writeByte(TAG).writeLong(version).writeList(plans, PlacementPlan::write);
+      groups.write(out.writeByte(TAG).writeLong(version).writeList(plans, PlacementPlan::write));
     }
   }
 

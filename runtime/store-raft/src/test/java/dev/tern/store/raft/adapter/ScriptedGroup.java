@@ -99,7 +99,7 @@ final class ScriptedGroup implements Loop, Network {
         case Where where -> {
           GroupView view = new GroupView(0, term, NODES.get(leader), NODES);
           scheduleMs(
-              1, () -> client.receive(new Status(address, view, true, true, where.askedAtMs())));
+              1, () -> client.receive(new Status(address, view, true, true, where.askedAtMs(), 1)));
         }
         case Request request -> {
           requests++;

@@ -160,7 +160,7 @@ class MachineCutsTest {
   }
 
   private Standing scan(long cut, Output answer) throws IOException {
-    return machine.answer(new Input(CutEntries.scan(cut, SHARD, new byte[0])), answer);
+    return machine.answer(new Input(CutEntries.scan(cut, SHARD, new byte[0], false)), answer);
   }
 
   private static byte[] fence(int shard) {

@@ -35,6 +35,6 @@ class LeaderWaitersTest {
 
   private void answerAll(long nowMs) {
     GroupView view = new GroupView(0, 2, SELF, List.of(SELF));
-    seekers.answerAll(nowMs, askedAtMs -> new Status(SELF, view, true, true, askedAtMs));
+    seekers.answerAll(nowMs, askedAtMs -> new Status(SELF, view, true, true, askedAtMs, 1));
   }
 }

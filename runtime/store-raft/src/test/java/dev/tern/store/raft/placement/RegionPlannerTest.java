@@ -1,5 +1,7 @@
 package dev.tern.store.raft.placement;
 
+import dev.tern.store.raft.wire.GroupLedger;
+
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -246,7 +248,7 @@ class RegionPlannerTest {
                 failing.contains(node),
                 slow.contains(node.address()) ? 20_000 : 200,
                 led,
-                0),
+                0, GroupLedger.of(0), 0),
             nowMs);
       }
       lastPlans = planner.plan(nowMs);
