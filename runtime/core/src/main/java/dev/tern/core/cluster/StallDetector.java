@@ -72,7 +72,7 @@ final class StallDetector {
 
   private void probe() {
     long startMs = clock.nowMs();
-    int groups = store.openGroups();
+    int groups = store.layout().open();
     nextProbeAtMs = startMs + PROBE_GAP_MS;
     probesOut = groups;
     for (int group = 0; group < groups; group++) {

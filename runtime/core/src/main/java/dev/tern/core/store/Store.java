@@ -5,6 +5,7 @@ import dev.tern.api.spi.Output;
 import dev.tern.core.Limits;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Result;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -73,9 +74,9 @@ public interface Store {
   /** How many independently replicated groups the region was founded with. */
   int groups();
 
-  /** How many it has by now, as far as this loop has heard. See {@link GroupLayout}. */
-  default int openGroups() {
-    return groups();
+  /** The groups that it has by now, as far as this loop has heard. */
+  default GroupLayout layout() {
+    return new GroupLayout(groups(), groups());
   }
 
   /**
@@ -106,6 +107,12 @@ public interface Store {
   default boolean hasReplicaOn(int group, Address host) {
     return false;
   }
+
+  /**
+   * Says which shards this loop's node hosts. A group is best led where most of its shards are, so
+   * that a commit crosses the network once.
+   */
+  default void hostedHere(BitSet shards) {}
 
   /** Null if it has no logs to ship, so that its region can have no standby. */
   default @Nullable Shipping shipping() {

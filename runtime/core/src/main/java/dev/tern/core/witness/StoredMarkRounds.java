@@ -122,7 +122,7 @@ final class StoredMarkRounds {
   /** A shard that has just moved may still be in the commits of its last group. */
   private List<LocalWitness> apart(int group, List<Shard> shards) {
     List<LocalWitness> found = apart(group);
-    for (int i = 0; store.openGroups() > store.groups() && i < shards.size(); i++) {
+    for (int i = 0; i < shards.size(); i++) {
       int own = store.groupOf(shards.get(i).number());
       found = own == group ? found : found.stream().filter(apart(own)::contains).toList();
     }

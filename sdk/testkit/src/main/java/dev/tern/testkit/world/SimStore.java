@@ -335,8 +335,8 @@ public final class SimStore {
     }
 
     @Override
-    public int openGroups() {
-      return layout.open();
+    public GroupLayout layout() {
+      return layout;
     }
 
     @Override

@@ -1,11 +1,14 @@
 package dev.tern.store.raft.adapter;
 
+import dev.tern.core.store.GroupLayout;
+
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BiConsumer;
 
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
+import dev.tern.core.Limits;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Result;
@@ -16,6 +19,7 @@ import dev.tern.core.store.Store;
 import dev.tern.store.raft.adapter.RoutedCommit.GroupAnswer;
 import dev.tern.store.raft.machine.RegionRequests;
 import dev.tern.store.raft.wire.StoreMessage.Action;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -41,8 +45,8 @@ public final class RaftStore implements Store {
   }
 
   @Override
-  public int openGroups() {
-    return routes.layout().open();
+  public GroupLayout layout() {
+    return routes.layout();
   }
 
   @Override
@@ -57,7 +61,15 @@ public final class RaftStore implements Store {
 
   @Override
   public boolean hasReplicaOn(int group, Address host) {
+    if (group >= groups()) {
+      routes.client(group).refresh(); // No configuration names its members.
+    }
     return routes.client(group).hasMemberOn(host);
+  }
+
+  @Override
+  public void hostedHere(BitSet shards) {
+    routes.hostedHere(shards);
   }
 
   @Override

@@ -1,5 +1,7 @@
 package dev.tern.store.raft.adapter;
 
+import java.util.BitSet;
+
 import dev.tern.core.Limits;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
@@ -24,6 +26,7 @@ public final class ShardRoutes {
   private final List<GroupClient> clients = new ArrayList<>();
   private final int[] routes = new int[Limits.SHARDS];
   private GroupLayout layout;
+  private BitSet hosted = new BitSet();
 
   /** The region was {@code founded} with so many groups. */
   public ShardRoutes(Loop loop, Network network, Address self, List<Address> given, int founded) {
@@ -61,6 +64,16 @@ public final class ShardRoutes {
     List.copyOf(clients).forEach(it -> it.disconnected(node));
   }
 
+  /** Two thirds, so that leadership does not go back and forth between two nodes with half each. */
+  void hostedHere(BitSet shards) {
+    hosted = (BitSet) shards.clone();
+    int[] counts = new int[layout.open()];
+    shards.stream().forEach(shard -> counts[layout.groupOf(shard)]++);
+    for (int group = 0; group < counts.length; group++) {
+      client(group).hostedHere(3 * counts[group] >= 2 * Limits.SHARDS / counts.length);
+    }
+  }
+
   GroupLayout layout() {
     return layout;
   }
@@ -89,6 +102,7 @@ public final class ShardRoutes {
   private void learn(int openGroups) {
     if (openGroups > layout.open()) {
       layout = GroupLayout.within(layout.founded(), openGroups);
+      hostedHere(hosted);
     }
   }
 }
