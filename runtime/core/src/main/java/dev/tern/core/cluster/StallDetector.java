@@ -80,7 +80,8 @@ final class StallDetector {
       Output commit = new Output();
       int shard = Math.ceilDiv(group * Limits.SHARDS, groups);
       Commit.addBatch(commit, shard, 1, 0, new Output(0));
-      store.commit(store.groupOf(shard), new Commit(commit.toBytes()), result -> probed(startMs, result));
+      store.commit(
+          store.groupOf(shard), new Commit(commit.toBytes()), result -> probed(startMs, result));
     }
   }
 

@@ -24,8 +24,8 @@ import dev.tern.core.store.LogVector;
  *     it is the standby, only the spare is to go.
  * @param siteTerm how often the region has been promoted
  * @param site the region on whose machines it has run since, or 0 if it is at home
- * @param grownTo how many groups the store may put shards in, or 0 if only those that it was founded
- *     with. It is kept with standbys off too, so that no term begins without one of them.
+ * @param grownTo how many groups the store may put shards in, or 0 if only those that it was
+ *     founded with. It is kept with standbys off too, so that no term begins without one of them.
  */
 public record Standby(
     Phase phase,
@@ -156,7 +156,22 @@ public record Standby(
   /** The next revision of a plan that has no successor, in which the store has more groups. */
   public Standby withGroups(int count) {
     Check.that(successor == 0 && count > grownTo, "groups are only added, and in no succession");
-    return new Standby(phase, term, revision + 1, groups, region, regionSince, spare, spareSince, hasSpare, 0, siteTerm, site, siteSince, lease, count);
+    return new Standby(
+        phase,
+        term,
+        revision + 1,
+        groups,
+        region,
+        regionSince,
+        spare,
+        spareSince,
+        hasSpare,
+        0,
+        siteTerm,
+        site,
+        siteSince,
+        lease,
+        count);
   }
 
   /** How many groups a promotion needs, or 0 if that is not known yet. */

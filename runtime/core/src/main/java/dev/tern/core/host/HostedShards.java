@@ -1,13 +1,10 @@
 package dev.tern.core.host;
 
-import java.util.ArrayList;
-import java.util.List;
-
 import dev.tern.core.Limits;
 import dev.tern.core.shard.CommitPipeline;
 import dev.tern.core.shard.HostContext;
-import dev.tern.core.store.Store;
-import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -52,7 +49,9 @@ final class HostedShards {
 
   private CommitPipeline laneOf(int group) {
     while (lanes.size() <= group) {
-      lanes.add(new CommitPipeline(context, lanes.size(), settings.commitIntervalNanos(), settings.longIntervalNanos()));
+      lanes.add(
+          new CommitPipeline(
+              context, lanes.size(), settings.commitIntervalNanos(), settings.longIntervalNanos()));
     }
     return lanes.get(group);
   }
@@ -62,11 +61,7 @@ final class HostedShards {
     if (slot == null) {
       slot =
           new ShardLifecycle(
-              context,
-              this::laneOf,
-              shard,
-              landlord,
-              () -> knownReady[shard] = false);
+              context, this::laneOf, shard, landlord, () -> knownReady[shard] = false);
       slots[shard] = slot;
     }
     return slot;
@@ -102,9 +97,7 @@ final class HostedShards {
 
   boolean stalled() {
     long nowMs = context.loop().millis();
-    return doubt.raised()
-        || lanes.stream().anyMatch(CommitPipeline::stalled)
-        || anyStalled(nowMs);
+    return doubt.raised() || lanes.stream().anyMatch(CommitPipeline::stalled) || anyStalled(nowMs);
   }
 
   /** How long the oldest commit in flight has taken so far. */

@@ -1,7 +1,5 @@
 package dev.tern.core.host;
 
-import java.util.function.IntFunction;
-
 import dev.tern.core.Check;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.port.Result;
@@ -16,6 +14,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** One shard number on one host: fencing it, opening it, losing it and letting it go. */

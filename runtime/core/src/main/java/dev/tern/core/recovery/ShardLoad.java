@@ -32,10 +32,7 @@ record ShardLoad(
           answer.accept(new RecoveryResponse.Done());
       case Result.Ok<Store.Fence> it ->
           host.store()
-              .commit(
-                  host.store().groupOf(shard),
-                  commitUnder(it.value().epoch()),
-                  this::end);
+              .commit(host.store().groupOf(shard), commitUnder(it.value().epoch()), this::end);
     }
   }
 

@@ -1,12 +1,11 @@
 package dev.tern.core.store;
 
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
-
-import dev.tern.api.spi.Input;
-import dev.tern.api.spi.Output;
 
 /**
  * The batches of many shards of one store group, packed once by the host and then carried, logged

@@ -19,7 +19,8 @@ public record GroupLayout(int founded, int open) {
 
   /** The first layout that has a group. */
   public static GroupLayout withGroup(int founded, int group) {
-    return new GroupLayout(founded, founded * Math.max(1, 2 * Integer.highestOneBit(group / founded)));
+    return new GroupLayout(
+        founded, founded * Math.max(1, 2 * Integer.highestOneBit(group / founded)));
   }
 
   /** The last layout that has no more than so many groups, or else the first. */

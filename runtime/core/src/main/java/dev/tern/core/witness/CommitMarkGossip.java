@@ -166,8 +166,7 @@ public final class CommitMarkGossip implements MarkExchange {
     int group = store.groupOf(shard.number());
     if (cluster.storeTrust().fencedUnder(group, coldStart)) {
       for (int number = 0; number < shards.length; number++) {
-        if (store.groupOf(number) == group
-            && shards[number] instanceof RollbackDetector it) {
+        if (store.groupOf(number) == group && shards[number] instanceof RollbackDetector it) {
           it.checkEpoch();
         }
       }

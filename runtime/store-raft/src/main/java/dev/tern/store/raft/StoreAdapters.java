@@ -1,7 +1,5 @@
 package dev.tern.store.raft;
 
-import dev.tern.store.raft.adapter.ShardRoutes;
-
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
 import dev.tern.core.directory.Directory;
@@ -14,6 +12,7 @@ import dev.tern.core.store.Store;
 import dev.tern.store.raft.adapter.GroupClient;
 import dev.tern.store.raft.adapter.RaftDirectory;
 import dev.tern.store.raft.adapter.RaftStore;
+import dev.tern.store.raft.adapter.ShardRoutes;
 import dev.tern.store.raft.config.StoreSettings;
 import dev.tern.store.raft.identity.StampedNetwork;
 import dev.tern.store.raft.identity.StoreIdentity;
@@ -25,7 +24,6 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,8 +34,7 @@ public final class StoreAdapters {
   private final RaftStore store;
   private final RaftDirectory directory;
 
-  private StoreAdapters(
-      Loop loop, ShardRoutes groups, GroupClient directoryGroup, int siteTerm) {
+  private StoreAdapters(Loop loop, ShardRoutes groups, GroupClient directoryGroup, int siteTerm) {
     this.groups = groups;
     this.directoryGroup = directoryGroup;
     store = new RaftStore(loop, groups, siteTerm);

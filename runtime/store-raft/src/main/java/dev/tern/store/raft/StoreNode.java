@@ -46,7 +46,8 @@ import org.jspecify.annotations.Nullable;
  * thread.
  */
 public final class StoreNode {
-  private record Running(LocalReplicas holdings, PlacementAgent steward, ReplicaService service, ReplicaPurge purge) {}
+  private record Running(
+      LocalReplicas holdings, PlacementAgent steward, ReplicaService service, ReplicaPurge purge) {}
 
   private final Loop loop;
   private final StorePlatform platform;
@@ -95,7 +96,12 @@ public final class StoreNode {
     ReplicaService service =
         new ReplicaService(loop, settings.self().address(), holdings, platform.workers(), shipping);
     identity.describeWith(holdings::summary);
-    running = new Running(holdings, steward, service, new ReplicaPurge(holdings, settings.groups(), platform.background()));
+    running =
+        new Running(
+            holdings,
+            steward,
+            service,
+            new ReplicaPurge(holdings, settings.groups(), platform.background()));
     this.steward.complete(steward);
     network.listen(
         Protocol.STORE,
@@ -255,11 +261,13 @@ public final class StoreNode {
   }
 
   /** Takes a step of a {@link ReplicaPurge}. Ask again until nothing is left. */
-  public CompletableFuture<ReplicaPurge.PurgeProgress> purge(int shard, long mark, boolean asStandby) {
+  public CompletableFuture<ReplicaPurge.PurgeProgress> purge(
+      int shard, long mark, boolean asStandby) {
     return purge(it -> it.ofShard(shard, mark, asStandby));
   }
 
-  private CompletableFuture<ReplicaPurge.PurgeProgress> purge(Function<ReplicaPurge, ReplicaPurge.PurgeProgress> step) {
+  private CompletableFuture<ReplicaPurge.PurgeProgress> purge(
+      Function<ReplicaPurge, ReplicaPurge.PurgeProgress> step) {
     return CompletableFuture.supplyAsync(
         () ->
             running instanceof Running now

@@ -1,7 +1,5 @@
 package dev.tern.testkit.cluster;
 
-import dev.tern.core.store.Shipping;
-
 import dev.tern.core.directory.Directory;
 import dev.tern.core.directory.Standby;
 import dev.tern.core.directory.Topology;
@@ -10,6 +8,7 @@ import dev.tern.core.port.Loop;
 import dev.tern.core.port.Network;
 import dev.tern.core.port.Result;
 import dev.tern.core.standby.WayToHolder;
+import dev.tern.core.store.Shipping;
 import dev.tern.testkit.world.SimGuestStore;
 import dev.tern.testkit.world.SimProcess;
 import dev.tern.testkit.world.SimStandbyLink;
@@ -79,7 +78,8 @@ public final class SimStandbys {
   void watch(SimRegion site) {
     SimProcess process = site.store().process();
     Directory directory = cluster.directory.connect(process, site.machines().store());
-    if (cluster.world.storesGrow() && site.store().connect(process).shipping() instanceof Shipping shipping) {
+    if (cluster.world.storesGrow()
+        && site.store().connect(process).shipping() instanceof Shipping shipping) {
       growing.put(site.store(), new SimGrowth(cluster.world, site.store(), shipping, directory));
     }
     watch(site, process.newLoop(), directory);

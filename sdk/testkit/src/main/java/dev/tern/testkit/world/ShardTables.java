@@ -2,7 +2,6 @@ package dev.tern.testkit.world;
 
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
-
 import dev.tern.core.port.Result;
 import dev.tern.core.store.Commit;
 import dev.tern.core.store.Cuts;
@@ -88,7 +87,9 @@ final class ShardTables {
     Table table = tables[shard];
     table.group = group;
     out.writeVarLong(shard).writeLong(table.assignment).writeVarLong(table.epoch);
-    return out.writeVarLong(table.sequence).writeBoolean(table.ended).writeList(entries(shard), Store.Entry::write);
+    return out.writeVarLong(table.sequence)
+        .writeBoolean(table.ended)
+        .writeList(entries(shard), Store.Entry::write);
   }
 
   /** Reads what {@link #move} wrote. A standby's groups apply their logs at their own pace. */

@@ -4,7 +4,6 @@ import dev.tern.core.port.Result;
 import dev.tern.core.store.Cuts;
 import dev.tern.core.store.GroupCuts;
 import dev.tern.core.store.PinnedViews;
-import dev.tern.core.store.Store;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -43,7 +42,11 @@ final class SimCuts {
   void restart(List<Long> passed) {
     IntStream.range(0, groups.size())
         .forEach(
-            it -> groups.set(it, new GroupCuts<>(store.process().cutNumber(), it < passed.size() ? passed.get(it) : 0)));
+            it ->
+                groups.set(
+                    it,
+                    new GroupCuts<>(
+                        store.process().cutNumber(), it < passed.size() ? passed.get(it) : 0)));
   }
 
   /** How many its groups keep. */
@@ -129,7 +132,9 @@ final class SimCuts {
         case PIN, KEEP -> pass(group, cut);
         case RELEASE -> groups.get(group).views().release(cut);
       }
-      return new Result.Ok<>(Status.ofGroup(groups.get(group).passed(), group < store.groups() ? store.coldStartOf(group) : 0));
+      return new Result.Ok<>(
+          Status.ofGroup(
+              groups.get(group).passed(), group < store.groups() ? store.coldStartOf(group) : 0));
     }
 
     @Override

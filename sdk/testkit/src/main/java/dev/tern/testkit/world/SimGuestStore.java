@@ -1,17 +1,15 @@
 package dev.tern.testkit.world;
 
-import java.util.ArrayList;
-
 import dev.tern.core.port.Network;
 import dev.tern.core.standby.LogPoint;
 import dev.tern.core.standby.ShippedEntry;
 import dev.tern.core.standby.StandbyGroup;
 import dev.tern.core.standby.StandbyHeader;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** What a standby or a spare keeps of another region's store, on the disks of its own. */

@@ -1,10 +1,9 @@
 package dev.tern.testkit.world;
 
-import java.util.List;
-
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.store.Commit;
+import java.util.List;
 
 /** The bytes of a simulated group's log entries, and what a standby does with them. */
 final class SimLogEntry {

@@ -1,18 +1,14 @@
 package dev.tern.testkit.world;
 
-import dev.tern.core.directory.Standby;
-import dev.tern.core.store.GroupLayout;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
-import java.util.function.Function;
-
 import dev.tern.core.Limits;
+import dev.tern.core.directory.Standby;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Result;
 import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.standby.Shipper;
 import dev.tern.core.store.Commit;
 import dev.tern.core.store.Cuts;
+import dev.tern.core.store.GroupLayout;
 import dev.tern.core.store.LogVector;
 import dev.tern.core.store.Shipping;
 import dev.tern.core.store.ShippingProgress;
@@ -20,13 +16,16 @@ import dev.tern.core.store.StoppedStore;
 import dev.tern.core.store.Store;
 import dev.tern.core.store.StoredNotice;
 import dev.tern.core.store.StoredShard;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -137,11 +136,17 @@ public final class SimStore {
     Map<List<Integer>, List<Integer>> moves = new LinkedHashMap<>();
     IntStream.range(from, to)
         .filter(it -> tables.groupOf(it) < layout.groupOf(it))
-        .forEach(it -> moves.computeIfAbsent(List.of(tables.groupOf(it), layout.groupOf(it)), _ -> new ArrayList<>()).add(it));
+        .forEach(
+            it ->
+                moves
+                    .computeIfAbsent(
+                        List.of(tables.groupOf(it), layout.groupOf(it)), _ -> new ArrayList<>())
+                    .add(it));
     moves.forEach(
         (way, shards) -> {
           way.forEach(cuts::beforeEntry);
-          LogVector sealed = logs.get(way.getFirst()).append(LogVector.NONE, () -> SimLogEntry.of(Commit.empty()));
+          LogVector sealed =
+              logs.get(way.getFirst()).append(LogVector.NONE, () -> SimLogEntry.of(Commit.empty()));
           byte[] entry = SimLogEntry.ofMove(shards, way.getLast(), tables);
           logs.get(way.getLast()).append(sealed, () -> entry);
           world.count("growth: shards moved to another group");
@@ -198,7 +203,11 @@ public final class SimStore {
     tables = copy.tables.copy();
     cuts.restart(copy.cutsPassed);
     for (int group = 0; group < logs.size(); group++) {
-      logs.get(group).putBack(group < copy.logs.size() ? copy.logs.get(group) : new SimGroupLog(world, this, group).copy());
+      logs.get(group)
+          .putBack(
+              group < copy.logs.size()
+                  ? copy.logs.get(group)
+                  : new SimGroupLog(world, this, group).copy());
     }
     coldStart();
   }
@@ -320,7 +329,8 @@ public final class SimStore {
   private final class Adapter implements Store, Shipping {
     private final SimStoreRequests writes;
     private final SimStoreRequests reads;
-    private final int[] routes = IntStream.rangeClosed(0, SYSTEM_SHARD).map(layout::groupOf).toArray();
+    private final int[] routes =
+        IntStream.rangeClosed(0, SYSTEM_SHARD).map(layout::groupOf).toArray();
     private LogVector seen = LogVector.NONE;
     private @Nullable Cuts ownCuts;
 
@@ -374,7 +384,8 @@ public final class SimStore {
           () -> "fence shard " + shard + " on " + assignment,
           append -> {
             routes[shard] = tables.groupOf(shard);
-            append.to(routes[shard], LogVector.NONE, () -> SimLogEntry.ofFence(shard, assignment, above));
+            append.to(
+                routes[shard], LogVector.NONE, () -> SimLogEntry.ofFence(shard, assignment, above));
             return grant(shard, assignment, above);
           },
           done);
@@ -402,7 +413,8 @@ public final class SimStore {
     }
 
     /** Each batch goes to the group that has its shard by now. */
-    private Result<int[]> routed(int group, Commit commit, BiFunction<Integer, Commit, Result<int[]>> step) {
+    private Result<int[]> routed(
+        int group, Commit commit, BiFunction<Integer, Commit, Result<int[]>> step) {
       if (layout.open() == groups || commit.bytes().length == 0) {
         return step.apply(group, commit);
       }
@@ -419,7 +431,8 @@ public final class SimStore {
       return failure != null ? failure : new Result.Ok<>(stale.build().toArray());
     }
 
-    private <T> void log(Supplier<String> what, Function<Append, Result<T>> effect, Consumer<Result<T>> done) {
+    private <T> void log(
+        Supplier<String> what, Function<Append, Result<T>> effect, Consumer<Result<T>> done) {
       LogVector[] after = {LogVector.NONE};
       Append append =
           (group, needs, entry) -> {
@@ -429,7 +442,8 @@ public final class SimStore {
       writes.run(
           what,
           writeNanos(),
-          () -> cuts.paused() ? new Result.Failed<T>("the tables are locked") : effect.apply(append),
+          () ->
+              cuts.paused() ? new Result.Failed<T>("the tables are locked") : effect.apply(append),
           result -> {
             if (result instanceof Result.Ok) {
               see(after[0]);
@@ -493,7 +507,11 @@ public final class SimStore {
     @Override
     public void check(int group, Commit commit, Consumer<Result<int[]>> done) {
       Commit sent = new Commit(commit.bytes().clone());
-      reads.run(() -> "check" + TraceText.commit(sent), 0, () -> routed(group, sent, tables::check), done);
+      reads.run(
+          () -> "check" + TraceText.commit(sent),
+          0,
+          () -> routed(group, sent, tables::check),
+          done);
     }
 
     @Override

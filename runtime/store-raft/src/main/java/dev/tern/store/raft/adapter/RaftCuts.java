@@ -1,15 +1,12 @@
 package dev.tern.store.raft.adapter;
 
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
-
 import dev.tern.core.port.Result;
 import dev.tern.core.store.Cuts;
 import dev.tern.core.store.Store;
 import dev.tern.store.raft.machine.CutEntries;
-import dev.tern.store.raft.wire.StoreMessage;
-import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** The {@link Cuts} port, over a region's replicated groups. Each step is an entry in every log. */
 record RaftCuts(ShardRoutes routes) implements Cuts {
@@ -37,7 +34,8 @@ record RaftCuts(ShardRoutes routes) implements Cuts {
             result -> {
               switch (result) {
                 case Result.Ok<Passed>(Passed first) -> stepOthers(first, entry, done);
-                case Result.Failed<Passed>(String reason, boolean forGood) -> done.accept(new Result.Failed<>(reason, forGood));
+                case Result.Failed<Passed>(String reason, boolean forGood) ->
+                    done.accept(new Result.Failed<>(reason, forGood));
               }
             });
   }
@@ -59,23 +57,38 @@ record RaftCuts(ShardRoutes routes) implements Cuts {
   /** It follows the shard from its first group, as far as that had moved at the cut. */
   @Override
   public void scan(long cut, int shard, byte[] from, Consumer<Result<Rows>> done) {
-    scan(Store.groupOf(shard, routes.layout().founded()), false, evenIfSealed -> CutEntries.scan(cut, shard, from, evenIfSealed), done);
+    scan(
+        Store.groupOf(shard, routes.layout().founded()),
+        false,
+        evenIfSealed -> CutEntries.scan(cut, shard, from, evenIfSealed),
+        done);
   }
 
-  private void scan(int group, boolean sentBack, Function<Boolean, byte[]> question, Consumer<Result<Rows>> done) {
+  private void scan(
+      int group,
+      boolean sentBack,
+      Function<Boolean, byte[]> question,
+      Consumer<Result<Rows>> done) {
     routes
         .client(group)
         .ask(
             question.apply(sentBack),
             PAGE_WEIGHT,
             false,
-            in -> in.readBoolean() ? new Found(Rows.read(in), group) : new Found(null, in.readVarInt()),
+            in ->
+                in.readBoolean()
+                    ? new Found(Rows.read(in), group)
+                    : new Found(null, in.readVarInt()),
             result -> {
               switch (result) {
-                case Result.Ok<Found>(Found it) when it.rows() instanceof Rows rows -> done.accept(new Result.Ok<>(rows));
-                case Result.Ok<Found> _ when sentBack -> done.accept(new Result.Failed<>("no group had a shard at the cut", true));
-                case Result.Ok<Found>(Found it) -> scan(it.peer(), it.peer() < group, question, done);
-                case Result.Failed<Found>(String reason, boolean forGood) -> done.accept(new Result.Failed<>(reason, forGood));
+                case Result.Ok<Found>(Found it) when it.rows() instanceof Rows rows ->
+                    done.accept(new Result.Ok<>(rows));
+                case Result.Ok<Found> _ when sentBack ->
+                    done.accept(new Result.Failed<>("no group had a shard at the cut", true));
+                case Result.Ok<Found>(Found it) ->
+                    scan(it.peer(), it.peer() < group, question, done);
+                case Result.Failed<Found>(String reason, boolean forGood) ->
+                    done.accept(new Result.Failed<>(reason, forGood));
               }
             });
   }

@@ -8,7 +8,6 @@ import dev.tern.core.store.Shipping;
 import dev.tern.core.store.ShippingProgress;
 import dev.tern.core.store.StoredNotice;
 import dev.tern.store.raft.wire.StoreMessage;
-import java.util.List;
 import java.util.function.Consumer;
 
 /** The {@link Shipping} port, over a region's replicated groups. */
@@ -45,7 +44,8 @@ final class RaftShipping implements Shipping {
   @Override
   public void progress(int group, LogVector stored, Consumer<Result<ShippingProgress>> done) {
     byte[] known = stored.write(new Output(32)).toBytes();
-    routes.client(group)
+    routes
+        .client(group)
         .request(StoreMessage.Action.SHIPPING_PROGRESS, known, ShippingProgress::read, done);
   }
 
@@ -53,7 +53,8 @@ final class RaftShipping implements Shipping {
   public void hurry(int group, StoredNotice notice) {
     Output body = new Output(64);
     notice.write(body);
-    routes.client(group)
+    routes
+        .client(group)
         .request(StoreMessage.Action.HURRY_SHIPPING, body.toBytes(), _ -> true, _ -> {});
   }
 }

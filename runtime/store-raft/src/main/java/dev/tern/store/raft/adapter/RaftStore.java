@@ -1,27 +1,23 @@
 package dev.tern.store.raft.adapter;
 
-import dev.tern.core.store.GroupLayout;
-
-import java.util.HashMap;
-import java.util.Map;
-import java.util.function.BiConsumer;
-
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
-import dev.tern.core.Limits;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Result;
 import dev.tern.core.store.Commit;
 import dev.tern.core.store.Cuts;
+import dev.tern.core.store.GroupLayout;
 import dev.tern.core.store.Shipping;
 import dev.tern.core.store.Store;
 import dev.tern.store.raft.adapter.RoutedCommit.GroupAnswer;
 import dev.tern.store.raft.machine.RegionRequests;
 import dev.tern.store.raft.wire.StoreMessage.Action;
 import java.util.BitSet;
-import java.util.List;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -85,18 +81,30 @@ public final class RaftStore implements Store {
   @Override
   public void fence(int shard, long assignment, Consumer<Result<Fence>> done) {
     Consumer<Output> fence = entry -> RegionRequests.addFence(entry, shard, assignment);
-    fence(shard, (group, answer) -> fencesOf(group).add(fence, RegionRequests::readFence, answer), 0, done);
+    fence(
+        shard,
+        (group, answer) -> fencesOf(group).add(fence, RegionRequests::readFence, answer),
+        0,
+        done);
   }
 
   @Override
   public void fenceAbove(int shard, long epoch, Consumer<Result<Fence>> done) {
     Output entry = RegionRequests.fencesAbove(epoch);
     RegionRequests.addFence(entry, shard, 0);
-    fence(shard, (group, answer) -> routes.client(group).propose(entry.toBytes(), RegionRequests::readFence, answer), 0, done);
+    fence(
+        shard,
+        (group, answer) ->
+            routes.client(group).propose(entry.toBytes(), RegionRequests::readFence, answer),
+        0,
+        done);
   }
 
   private void fence(
-      int shard, BiConsumer<Integer, Consumer<Result<Fence>>> send, int follows, Consumer<Result<Fence>> done) {
+      int shard,
+      BiConsumer<Integer, Consumer<Result<Fence>>> send,
+      int follows,
+      Consumer<Result<Fence>> done) {
     recentWrites.add(shard, loop.millis());
     int group = routes.groupOf(shard);
     send.accept(
@@ -112,14 +120,18 @@ public final class RaftStore implements Store {
             done.accept(new Result.Failed<>(RoutedCommit.BETWEEN_GROUPS));
           } else {
             routes.found(shard, (int) it.coldStart());
-            loop.scheduleMs(follows * RoutedCommit.FOLLOW_GAP_MS, () -> fence(shard, send, follows + 1, done));
+            loop.scheduleMs(
+                follows * RoutedCommit.FOLLOW_GAP_MS, () -> fence(shard, send, follows + 1, done));
           }
         });
   }
 
   private PackedEntry fencesOf(int group) {
     return fences.computeIfAbsent(
-        group, _ -> new PackedEntry(loop, routes.client(group), 0, RegionRequests::fences, shipping::seeAnswer));
+        group,
+        _ ->
+            new PackedEntry(
+                loop, routes.client(group), 0, RegionRequests::fences, shipping::seeAnswer));
   }
 
   @Override
@@ -142,7 +154,8 @@ public final class RaftStore implements Store {
   }
 
   private static GroupAnswer readAnswer(boolean tooEarly, Input in) {
-    return new GroupAnswer(tooEarly, RegionRequests.readStale(in), RegionRequests.readRedirects(in));
+    return new GroupAnswer(
+        tooEarly, RegionRequests.readStale(in), RegionRequests.readRedirects(in));
   }
 
   @Override

@@ -5,14 +5,13 @@ import dev.tern.core.port.Loop;
 import dev.tern.core.port.Result;
 import dev.tern.core.store.Commit;
 import dev.tern.core.store.Store;
+import dev.tern.store.raft.machine.RegionRequests.Redirect;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-
-import dev.tern.store.raft.machine.RegionRequests.Redirect;
 
 /**
  * A commit or a check on its way to the groups that serve its shards. A shard keeps its epoch as it

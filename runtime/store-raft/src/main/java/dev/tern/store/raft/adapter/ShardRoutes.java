@@ -1,7 +1,5 @@
 package dev.tern.store.raft.adapter;
 
-import java.util.BitSet;
-
 import dev.tern.core.Limits;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
@@ -11,6 +9,7 @@ import dev.tern.core.store.Store;
 import dev.tern.store.raft.wire.StoreMessage;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntFunction;
 

@@ -8,7 +8,10 @@ import dev.tern.api.spi.Output;
  * GroupRules}, and are on disk.
  */
 public final class CutEntries {
-  /** The group passes the cut, or renews its view. Answered with a {@link Cuts.Status}, and how many groups were open at the cut. */
+  /**
+   * The group passes the cut, or renews its view. Answered with a {@link Cuts.Status}, and how many
+   * groups were open at the cut.
+   */
   static final byte PIN = -1;
 
   /** Answered likewise. */

@@ -21,7 +21,8 @@ public sealed interface FillStep {
   record Look() implements FillStep {}
 
   /** Starts afresh, from shards that are in these states at a point of the log. */
-  record Begin(long term, LogPoint at, List<ShardState> shards, List<ShardCustody> moved) implements FillStep {}
+  record Begin(long term, LogPoint at, List<ShardState> shards, List<ShardCustody> moved)
+      implements FillStep {}
 
   /** More of the log, and then any page, which shows its rows as they were at the span's end. */
   record Advance(long term, LogSpan span, @Nullable FillPage page) implements FillStep {}
@@ -34,7 +35,8 @@ public sealed interface FillStep {
           tables ->
               new Start(
                   tables.appliedIndex(),
-                  IntStream.rangeClosed(0, Store.SYSTEM_SHARD).mapToObj(tables::state).toList(), ShardCustody.logged(tables)));
+                  IntStream.rangeClosed(0, Store.SYSTEM_SHARD).mapToObj(tables::state).toList(),
+                  ShardCustody.logged(tables)));
     }
   }
 
@@ -43,7 +45,12 @@ public sealed interface FillStep {
     return switch (tag) {
       case 0 -> new Look();
       // No shard had moved under disk format 7.
-      case 1, 3 -> new Begin(in.readVarLong(), LogPoint.read(in), in.readList(ShardState::read), tag == 1 ? List.of() : in.readList(ShardCustody::read));
+      case 1, 3 ->
+          new Begin(
+              in.readVarLong(),
+              LogPoint.read(in),
+              in.readList(ShardState::read),
+              tag == 1 ? List.of() : in.readList(ShardCustody::read));
       case 2 ->
           new Advance(
               in.readVarLong(), LogSpan.read(in), in.readBoolean() ? FillPage.read(in) : null);
@@ -57,7 +64,8 @@ public sealed interface FillStep {
       case Begin it ->
           it.at()
               .write(out.writeByte(3).writeVarLong(it.term()))
-              .writeList(it.shards(), ShardState::write).writeList(it.moved(), ShardCustody::write);
+              .writeList(it.shards(), ShardState::write)
+              .writeList(it.moved(), ShardCustody::write);
       case Advance it -> {
         it.span().write(out.writeByte(2).writeVarLong(it.term())).writeBoolean(it.page() != null);
         if (it.page() instanceof FillPage page) {

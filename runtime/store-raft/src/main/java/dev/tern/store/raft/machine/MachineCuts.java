@@ -58,7 +58,8 @@ final class MachineCuts implements AutoCloseable {
         index,
         writer -> {
           if (isNew) {
-            PrivateRows.put(PASSED, new Output().writeLong(cut).writeVarLong(openGroups()), tables, writer);
+            PrivateRows.put(
+                PASSED, new Output().writeLong(cut).writeVarLong(openGroups()), tables, writer);
           }
           return kind == CutEntries.AFTER
               ? rest.make(writer)

@@ -3,13 +3,12 @@ package dev.tern.store.raft.machine;
 import dev.tern.api.spi.Output;
 import dev.tern.core.Check;
 import dev.tern.core.store.Store;
+import dev.tern.store.raft.machine.ShardCustody.Phase;
 import dev.tern.store.raft.table.ShardState;
 import dev.tern.store.raft.table.Tables;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.UnaryOperator;
-
-import dev.tern.store.raft.machine.ShardCustody.Phase;
 
 /**
  * What each {@link MoveStep} does to a group. A standby replays them, so they go only by what a

@@ -1,7 +1,5 @@
 package dev.tern.store.raft.machine;
 
-import java.util.List;
-
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.store.Commit;
@@ -10,6 +8,7 @@ import dev.tern.core.store.Store.Entry;
 import dev.tern.core.store.Store.Fence;
 import dev.tern.core.store.Store.Mark;
 import dev.tern.core.store.Store.Page;
+import java.util.List;
 import java.util.Optional;
 
 /** The caller's half of the format that {@link RegionRules} reads and answers in. */

@@ -1,15 +1,12 @@
 package dev.tern.store.raft.machine;
 
-import dev.tern.core.store.GroupLayout;
-import dev.tern.store.raft.wire.GroupLedger;
-import java.util.ArrayList;
-
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
 import dev.tern.core.Limits;
 import dev.tern.core.store.Commit;
 import dev.tern.core.store.Commit.Operation;
+import dev.tern.core.store.GroupLayout;
 import dev.tern.core.store.LogVector;
 import dev.tern.core.store.Store;
 import dev.tern.core.store.Store.Mark;
@@ -20,9 +17,11 @@ import dev.tern.store.raft.machine.RegionRequests.Question;
 import dev.tern.store.raft.machine.RegionRequests.Redirect;
 import dev.tern.store.raft.table.ShardState;
 import dev.tern.store.raft.table.Tables;
+import dev.tern.store.raft.wire.GroupLedger;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -122,8 +121,10 @@ public record RegionRules(int group, int groups) implements GroupRules {
       case FENCES_ABOVE ->
           fence(entry, Math.max(leastEpoch(term), entry.readVarLong() + 1), tables, writer);
       case COLD_START, OLD_COLD_START -> endEpochs(entry.readLong(), tables, writer);
-      case MOVE -> new MoveRules(this, tables, writer).apply(MoveStep.read(entry), leastEpoch(term));
-      case STANDBY, FILL, GROUPS, ADOPT -> throw new Malformed("a store's own entries are not shipped");
+      case MOVE ->
+          new MoveRules(this, tables, writer).apply(MoveStep.read(entry), leastEpoch(term));
+      case STANDBY, FILL, GROUPS, ADOPT ->
+          throw new Malformed("a store's own entries are not shipped");
     };
   }
 
@@ -151,7 +152,7 @@ public record RegionRules(int group, int groups) implements GroupRules {
     writer.prefetch(commit);
     Commit.accept(commit, application);
     return writeStale(application.stale, new Output(16).writeBoolean(application.tooEarly))
-.writeList(application.redirects, Redirect::write);
+        .writeList(application.redirects, Redirect::write);
   }
 
   private Output fence(Input fences, long leastEpoch, Tables tables, Tables.Writer writer)

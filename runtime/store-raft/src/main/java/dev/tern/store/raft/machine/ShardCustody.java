@@ -137,7 +137,8 @@ public final class ShardCustody {
 
   private static ShardCustody atFounding(int shard, RegionRules rules) {
     int first = Store.groupOf(shard, rules.groups());
-    ShardCustody custody = new ShardCustody(shard, first == rules.group() ? Phase.HELD : Phase.AWAY);
+    ShardCustody custody =
+        new ShardCustody(shard, first == rules.group() ? Phase.HELD : Phase.AWAY);
     custody.peer = first;
     custody.taken = first == rules.group();
     return custody;

@@ -1,10 +1,9 @@
 package dev.tern.store.raft.machine;
 
-import dev.tern.core.store.Cuts;
-
 import dev.tern.api.spi.Input;
 import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.store.Commit;
+import dev.tern.core.store.Cuts;
 import dev.tern.core.store.Store;
 import dev.tern.store.raft.table.Tables;
 import java.io.IOException;

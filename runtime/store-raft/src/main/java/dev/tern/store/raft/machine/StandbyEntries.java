@@ -1,21 +1,20 @@
 package dev.tern.store.raft.machine;
 
-import dev.tern.core.standby.LogPoint;
-import dev.tern.core.standby.StandbyReply;
-import java.util.List;
-
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
+import dev.tern.core.standby.LogPoint;
 import dev.tern.core.standby.LogSpan;
 import dev.tern.core.standby.ShippedEntry;
 import dev.tern.core.standby.StandbyHeader;
+import dev.tern.core.standby.StandbyReply;
 import dev.tern.core.standby.StandbyRequest;
 import dev.tern.core.store.LogVector;
 import dev.tern.core.store.Store;
 import dev.tern.store.raft.machine.RegionRequests.Kind;
 import dev.tern.store.raft.table.Tables;
 import java.io.IOException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The entries that a guest store logs, and the form in which they carry those of its region. */
@@ -112,7 +111,8 @@ public final class StandbyEntries {
     return bytes.length == 1 + 2 * Long.BYTES && Kind.isColdStart(bytes[Long.BYTES]);
   }
 
-  static void apply(RegionRules rules, ShippedEntry shipped, Tables tables, Tables.Writer writer) throws IOException {
+  static void apply(RegionRules rules, ShippedEntry shipped, Tables tables, Tables.Writer writer)
+      throws IOException {
     Input entry = new Input(shipped.bytes());
     long term = entry.readLong();
     Kind kind = entry.readEnum(RegionRules.KINDS);
@@ -123,7 +123,9 @@ public final class StandbyEntries {
 
   /** Reads what follows an entry's kind, if it bears needs. */
   static LogVector needs(Kind kind, Input entry) {
-    return kind == Kind.COMMIT_WITH_NEEDS || kind == Kind.MOVE ? LogVector.read(entry) : LogVector.NONE;
+    return kind == Kind.COMMIT_WITH_NEEDS || kind == Kind.MOVE
+        ? LogVector.read(entry)
+        : LogVector.NONE;
   }
 
   /** False for a spare's group, and for one that is half filled, whose rows may never have been. */
@@ -138,8 +140,8 @@ public final class StandbyEntries {
   }
 
   /**
-   * Has copies of a stopped standby's groups apply what they hold, as a promotion would. Until
-   * then one of them may have let a shard go that the next has yet to take.
+   * Has copies of a stopped standby's groups apply what they hold, as a promotion would. Until then
+   * one of them may have let a shard go that the next has yet to take.
    *
    * @param groups by number, with null for one of which there is no copy
    */
@@ -149,7 +151,10 @@ public final class StandbyEntries {
       if (groups.get(number) instanceof TableMachine it && isStandby(it)) {
         StandbyHeader header = applyTo(it, new StandbyRequest.Seal());
         LogPoint end = header.through();
-        ends = ends.merge(LogVector.startOf(header.term(), Long.MAX_VALUE).raised(number, end.position(), end.history()));
+        ends =
+            ends.merge(
+                LogVector.startOf(header.term(), Long.MAX_VALUE)
+                    .raised(number, end.position(), end.history()));
       }
     }
     for (TableMachine it : groups) {
@@ -159,7 +164,8 @@ public final class StandbyEntries {
     }
   }
 
-  private static StandbyHeader applyTo(TableMachine machine, StandbyRequest request) throws IOException {
+  private static StandbyHeader applyTo(TableMachine machine, StandbyRequest request)
+      throws IOException {
     Output entry = new Output();
     write(request, entry);
     byte[] reply = machine.apply(machine.appliedIndex() + 1, 0, new Input(entry.toBytes()));

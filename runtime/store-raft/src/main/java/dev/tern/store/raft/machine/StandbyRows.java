@@ -1,7 +1,5 @@
 package dev.tern.store.raft.machine;
 
-import dev.tern.store.raft.wire.GroupLedger;
-
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.standby.ShippedEntry;
@@ -13,6 +11,7 @@ import dev.tern.store.raft.machine.RegionRequests.Kind;
 import dev.tern.store.raft.table.DirectTables;
 import dev.tern.store.raft.table.ShardState;
 import dev.tern.store.raft.table.Tables;
+import dev.tern.store.raft.wire.GroupLedger;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;

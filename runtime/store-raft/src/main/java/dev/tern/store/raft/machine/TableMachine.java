@@ -1,7 +1,5 @@
 package dev.tern.store.raft.machine;
 
-import java.util.concurrent.CopyOnWriteArrayList;
-
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
@@ -20,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.jspecify.annotations.Nullable;
@@ -108,7 +107,8 @@ public final class TableMachine implements ReplicatedStateMachine {
     Tables.Changes<byte[]> byRules = writer -> applyRules(index, term, entry, open, writer);
     int start = entry.position();
     int length = entry.remaining();
-    byte[] result = CutEntries.isNext(entry) ? cuts.apply(index, entry, byRules) : open.apply(index, byRules);
+    byte[] result =
+        CutEntries.isNext(entry) ? cuts.apply(index, entry, byRules) : open.apply(index, byRules);
     for (ShardExport export : exports) {
       export.applied(new Input(entry.array(), start, length));
     }
@@ -233,7 +233,9 @@ public final class TableMachine implements ReplicatedStateMachine {
 
   /** Whether the group is known not to serve a shard. It does not block. */
   public boolean lacks(int shard) {
-    return tables instanceof Tables open && rules instanceof RegionRules it && !it.serves(shard, open.state(shard));
+    return tables instanceof Tables open
+        && rules instanceof RegionRules it
+        && !it.serves(shard, open.state(shard));
   }
 
   public @Nullable Compacted compacted(int shard) {
@@ -249,7 +251,8 @@ public final class TableMachine implements ReplicatedStateMachine {
     inUse.readLock().lock();
     try {
       Tables open = open();
-      long reached = shard == Store.SYSTEM_SHARD ? StandbyRows.settled(open) : erasedThrough(shard, open);
+      long reached =
+          shard == Store.SYSTEM_SHARD ? StandbyRows.settled(open) : erasedThrough(shard, open);
       if (reached >= mark) {
         open.compact(shard);
         if (shard != Store.SYSTEM_SHARD && StandbyRows.settled(open) > 0) {
@@ -267,7 +270,10 @@ public final class TableMachine implements ReplicatedStateMachine {
     ShardCustody custody = ShardCustody.of(shard, (RegionRules) rules, open);
     long reached =
         switch (custody.phase()) {
-          case HELD -> open.get(shard, StoreKeys.erasureMark()) instanceof byte[] it ? new Input(it).readLong() : 0;
+          case HELD ->
+              open.get(shard, StoreKeys.erasureMark()) instanceof byte[] it
+                  ? new Input(it).readLong()
+                  : 0;
           case AWAY -> custody.erasedThrough;
           case LEAVING, SEALED, ARRIVING, DISCARDING -> -1;
         };

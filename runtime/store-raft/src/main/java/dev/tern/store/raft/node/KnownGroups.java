@@ -1,5 +1,7 @@
 package dev.tern.store.raft.node;
 
+import static dev.tern.store.raft.wire.GroupView.DIRECTORY;
+
 import dev.tern.core.port.Address;
 import dev.tern.core.store.GroupLayout;
 import dev.tern.store.raft.group.guard.LogPosition;
@@ -10,8 +12,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
-
-import static dev.tern.store.raft.wire.GroupView.DIRECTORY;
 
 /**
  * Which groups this node knows its store to have, and where each was last said to be. Use it on the

@@ -1,7 +1,5 @@
 package dev.tern.store.raft.node;
 
-import java.util.function.Consumer;
-
 import dev.tern.core.port.Address;
 import dev.tern.core.port.CutNumber;
 import dev.tern.store.raft.group.GroupSettings;
@@ -19,6 +17,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -107,7 +106,8 @@ final class LocalReplica {
   void announceIfLeading(long nowMs, int openGroups) {
     if (replica.leads() && servingMachine() != null) {
       GroupView view = view();
-      seekers.answerAll(nowMs, askedAtMs -> new Status(self, view, true, staysHome, askedAtMs, openGroups));
+      seekers.answerAll(
+          nowMs, askedAtMs -> new Status(self, view, true, staysHome, askedAtMs, openGroups));
     }
   }
 

@@ -1,16 +1,12 @@
 package dev.tern.store.raft.node;
 
-import dev.tern.core.store.GroupLayout;
-import dev.tern.store.raft.wire.GroupLedger;
-import java.util.stream.IntStream;
-
 import static dev.tern.store.raft.wire.GroupView.DIRECTORY;
 
 import dev.tern.core.port.Address;
 import dev.tern.core.port.CutNumber;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Network;
-import dev.tern.core.store.Store;
+import dev.tern.core.store.GroupLayout;
 import dev.tern.store.raft.config.StoreSettings;
 import dev.tern.store.raft.group.GroupSettings;
 import dev.tern.store.raft.group.ReplicaHealth;
@@ -31,6 +27,7 @@ import dev.tern.store.raft.machine.DirectoryRules;
 import dev.tern.store.raft.machine.GroupRules;
 import dev.tern.store.raft.machine.RegionRules;
 import dev.tern.store.raft.placement.InitialMembers;
+import dev.tern.store.raft.wire.GroupLedger;
 import dev.tern.store.raft.wire.GroupView;
 import dev.tern.store.raft.wire.PlacementPlan;
 import java.io.IOException;
@@ -41,12 +38,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -155,7 +152,10 @@ public final class LocalReplicas implements ReplicaOwner {
       informed = true;
     }
     List<Integer> later =
-        IntStream.range(settings.groups(), GroupLayout.MOST_GROUPS).filter(folder::holds).boxed().toList();
+        IntStream.range(settings.groups(), GroupLayout.MOST_GROUPS)
+            .filter(folder::holds)
+            .boxed()
+            .toList();
     later.stream().filter(it -> !known.has(it)).forEach(it -> known.put(known.hint(it)));
     for (int group : Stream.concat(founders.keySet().stream(), later.stream()).toList()) {
       if (folder.isForeign(group, identityOf(group))) {
@@ -340,7 +340,8 @@ public final class LocalReplicas implements ReplicaOwner {
       return null;
     }
     return Stream.concat(
-            Stream.of(known.hint(DIRECTORY)).filter(_ -> informed), identity.viewsOfNeighbours(DIRECTORY))
+            Stream.of(known.hint(DIRECTORY)).filter(_ -> informed),
+            identity.viewsOfNeighbours(DIRECTORY))
         .map(it -> new PlannedMembers(GroupMembers.of(it.members()), KnownGroups.committedIn(it)))
         .max(Comparator.comparing(PlannedMembers::committed))
         .filter(it -> it.roster().spansRegions())
@@ -378,7 +379,11 @@ public final class LocalReplicas implements ReplicaOwner {
 
   /** The region's groups that have a replica on this disk, whether it is open or not. */
   List<Integer> stored() {
-    return Stream.concat(onDisk.stream(), closing.stream()).filter(it -> it != DIRECTORY).sorted().distinct().toList();
+    return Stream.concat(onDisk.stream(), closing.stream())
+        .filter(it -> it != DIRECTORY)
+        .sorted()
+        .distinct()
+        .toList();
   }
 
   public KnownGroups known() {

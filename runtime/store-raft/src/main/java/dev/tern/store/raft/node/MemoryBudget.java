@@ -44,7 +44,9 @@ final class MemoryBudget implements StorePlatform.TableStorage {
       return folder -> new BufferedTables(folder, cache, directoryBytes, Compaction.TIERED);
     }
     return switch (writePath) {
-      case FOLDED -> folder -> new BufferedTables(folder, cache, () -> groupsBytes / replicas, Compaction.LEVELED);
+      case FOLDED ->
+          folder ->
+              new BufferedTables(folder, cache, () -> groupsBytes / replicas, Compaction.LEVELED);
       case DIRECT -> folder -> new DirectTables(folder, cache, groupsBytes / replicas);
     };
   }

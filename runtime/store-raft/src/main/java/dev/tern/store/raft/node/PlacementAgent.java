@@ -1,8 +1,5 @@
 package dev.tern.store.raft.node;
 
-import dev.tern.store.raft.adapter.ShardRoutes;
-import dev.tern.store.raft.placement.GroupCountPlanner;
-
 import static dev.tern.store.raft.wire.GroupView.DIRECTORY;
 
 import dev.tern.api.spi.Input;
@@ -14,10 +11,12 @@ import dev.tern.core.port.Network;
 import dev.tern.core.port.Peer;
 import dev.tern.store.raft.adapter.GroupClient;
 import dev.tern.store.raft.adapter.RaftDirectory;
+import dev.tern.store.raft.adapter.ShardRoutes;
 import dev.tern.store.raft.config.StoreSettings;
 import dev.tern.store.raft.group.ReplicaResult;
 import dev.tern.store.raft.machine.DirectoryRequests;
 import dev.tern.store.raft.placement.DirectoryPlanner;
+import dev.tern.store.raft.placement.GroupCountPlanner;
 import dev.tern.store.raft.placement.RegionPlanner;
 import dev.tern.store.raft.wire.GroupView;
 import dev.tern.store.raft.wire.PlacementPlan;
@@ -109,7 +108,11 @@ public final class PlacementAgent {
     directoryGroup = new GroupClient(loop, network, self, DIRECTORY, world);
     mover = new ShardMover(loop, workers, routes, holdings, settings);
     holdings.onChange(mover::round);
-    growth = platform.database().holdsShards() ? null : new StoreGrowth(loop, workers, holdings, routes, new RaftDirectory(loop, directoryGroup), settings);
+    growth =
+        platform.database().holdsShards()
+            ? null
+            : new StoreGrowth(
+                loop, workers, holdings, routes, new RaftDirectory(loop, directoryGroup), settings);
     network.onDisconnect(routes::disconnected);
     network.onDisconnect(directoryGroup::disconnected);
     round = loop.scheduleMs(0, this::round);
@@ -205,17 +208,21 @@ public final class PlacementAgent {
     hostedUntilMs.values().removeIf(it -> it < loop.millis());
     StoreSettings.Node self = settings.self();
     mover.round();
-    routes.client(0).tell(
-        new Report(
-            self.address(),
-            self.zone(),
-            holdings.ready(),
-            draining,
-            holdings.checkDisk().failing(),
-            loop.lagMicros(),
-            holdings.led(),
-            List.copyOf(hostedUntilMs.keySet()),
-            followed.version(), holdings.known().ledger(), holdings.known().shipped()));
+    routes
+        .client(0)
+        .tell(
+            new Report(
+                self.address(),
+                self.zone(),
+                holdings.ready(),
+                draining,
+                holdings.checkDisk().failing(),
+                loop.lagMicros(),
+                holdings.led(),
+                List.copyOf(hostedUntilMs.keySet()),
+                followed.version(),
+                holdings.known().ledger(),
+                holdings.known().shipped()));
   }
 
   private void planRegion() {

@@ -1,7 +1,6 @@
 package dev.tern.store.raft.node;
 
 import dev.tern.core.store.GroupLayout;
-
 import dev.tern.store.raft.config.StoreSettings;
 import dev.tern.store.raft.group.SetAsideFiles;
 import dev.tern.store.raft.group.StoppedReplica;

@@ -1,21 +1,20 @@
 package dev.tern.store.raft.node;
 
+import dev.tern.core.port.Address;
 import dev.tern.core.store.LogVector;
 import dev.tern.core.store.Store;
 import dev.tern.store.raft.machine.MoveStep;
 import dev.tern.store.raft.machine.RegionRules;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
-
-import dev.tern.core.port.Address;
 import dev.tern.store.raft.machine.TableMachine;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -103,12 +102,14 @@ public final class ReplicaPurge {
         && held.replica().leads()
         && held.servingMachine() instanceof TableMachine machine
         && machine.lacks(shard)) {
-      held.propose(new MoveStep(shard, 0, new MoveStep.Erased(mark)).entry(LogVector.NONE), _ -> {});
+      held.propose(
+          new MoveStep(shard, 0, new MoveStep.Erased(mark)).entry(LogVector.NONE), _ -> {});
     }
   }
 
   private PurgeProgress advance(int group, int shard, long mark) {
-    if (!(holdings.get(group) instanceof LocalReplica held && held.servingMachine() instanceof TableMachine machine)) {
+    if (!(holdings.get(group) instanceof LocalReplica held
+        && held.servingMachine() instanceof TableMachine machine)) {
       return PurgeProgress.NOT_READY;
     }
     // The mark may be among what a standby has only logged, and a copy may bring old rows back.

@@ -60,7 +60,9 @@ public final class ReplicaService {
     boolean serves = group != null && group.servingMachine() != null;
     GroupView view = group != null && serves ? group.view() : lastKnown(where.group(), group);
     boolean staysHome = group != null && group.staysHome;
-    from.send(new Status(self, view, serves, staysHome, where.askedAtMs(), holdings.known().ledger().open()));
+    from.send(
+        new Status(
+            self, view, serves, staysHome, where.askedAtMs(), holdings.known().ledger().open()));
     if (group != null && !group.replica().leads()) {
       group.seekers.asked(from, where.askedAtMs(), loop.millis());
     }

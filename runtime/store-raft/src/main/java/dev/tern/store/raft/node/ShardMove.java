@@ -7,7 +7,6 @@ import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.store.LogVector;
 import dev.tern.store.raft.adapter.GroupClient;
 import dev.tern.store.raft.adapter.ShardRoutes;
-import dev.tern.store.raft.group.Replica;
 import dev.tern.store.raft.group.ReplicaResult;
 import dev.tern.store.raft.machine.MoveStep;
 import dev.tern.store.raft.machine.ShardCustody;
@@ -15,7 +14,6 @@ import dev.tern.store.raft.machine.ShardCustody.Phase;
 import dev.tern.store.raft.machine.ShardExport;
 import dev.tern.store.raft.machine.TableMachine;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,7 +31,13 @@ final class ShardMove {
   private static final int MOST_PASSES = 30;
 
   /** What a move works with. */
-  record Source(Loop loop, DiskWorkers workers, ShardRoutes routes, LocalReplica replica, TableMachine machine, int group) {}
+  record Source(
+      Loop loop,
+      DiskWorkers workers,
+      ShardRoutes routes,
+      LocalReplica replica,
+      TableMachine machine,
+      int group) {}
 
   private final Source source;
   private final int shard;
@@ -118,8 +122,7 @@ final class ShardMove {
     leftOfPass -= page.rows().size();
     boolean sealed = custody.phase() == Phase.SEALED;
     if (sealed && page.last()) {
-      thereInTurn(
-          custody.handOver(pages), _ -> release());
+      thereInTurn(custody.handOver(pages), _ -> release());
     } else if (sealed || from.backlog() < 0 || (leftOfPass > 0 && !page.last())) {
       copy(from);
     } else {
@@ -167,7 +170,8 @@ final class ShardMove {
 
   /** Through this very replica, whose machine has therefore applied the step by then. */
   private void here(long move, MoveStep.Action action, Runnable then) {
-    source.replica()
+    source
+        .replica()
         .propose(
             new MoveStep(shard, move, action).entry(needs),
             outcome -> {
@@ -191,7 +195,8 @@ final class ShardMove {
   }
 
   private void there(MoveStep.Action action, Consumer<MoveStep.Reply> then) {
-    source.routes()
+    source
+        .routes()
         .client(custody.peer())
         .propose(
             new MoveStep(shard, custody.move(), action).entry(needs),

@@ -5,6 +5,7 @@ import dev.tern.core.store.GroupLayout;
 import dev.tern.store.raft.adapter.ShardRoutes;
 import dev.tern.store.raft.config.StoreSettings;
 import dev.tern.store.raft.machine.ShardCustody;
+import dev.tern.store.raft.machine.ShardCustody.Phase;
 import dev.tern.store.raft.machine.StandbyEntries;
 import dev.tern.store.raft.machine.TableMachine;
 import dev.tern.store.raft.wire.GroupView;
@@ -17,8 +18,6 @@ import java.util.Map;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-
-import dev.tern.store.raft.machine.ShardCustody.Phase;
 
 /** Sends each shard of the groups that this node leads to where the {@link GroupLayout} has it. */
 final class ShardMover {
@@ -41,7 +40,12 @@ final class ShardMover {
   private final Set<Integer> sweeping = new HashSet<>();
   private final Map<Integer, Rest> resting = new HashMap<>();
 
-  ShardMover(Loop loop, DiskWorkers workers, ShardRoutes routes, LocalReplicas holdings, StoreSettings settings) {
+  ShardMover(
+      Loop loop,
+      DiskWorkers workers,
+      ShardRoutes routes,
+      LocalReplicas holdings,
+      StoreSettings settings) {
     this.loop = loop;
     this.workers = workers;
     this.routes = routes;
@@ -68,7 +72,10 @@ final class ShardMover {
         workers.read(
             loop,
             // A promotion reaches the groups one by one.
-            () -> guest && !StandbyEntries.isPromoted(machine) ? List.<ShardCustody>of() : ShardCustody.allOf(machine),
+            () ->
+                guest && !StandbyEntries.isPromoted(machine)
+                    ? List.<ShardCustody>of()
+                    : ShardCustody.allOf(machine),
             all -> sweep.start(view.term(), all),
             () -> sweeping.remove(group));
       }
@@ -118,7 +125,8 @@ final class ShardMover {
     }
 
     private boolean isInPlace(ShardCustody custody, GroupLayout layout) {
-      return custody.phase() == (layout.groupOf(custody.shard()) == source.group() ? Phase.HELD : Phase.AWAY);
+      return custody.phase()
+          == (layout.groupOf(custody.shard()) == source.group() ? Phase.HELD : Phase.AWAY);
     }
 
     private void moveNext() {

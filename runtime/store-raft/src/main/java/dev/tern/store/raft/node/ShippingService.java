@@ -20,7 +20,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Shows this node's replicas to its {@link StandbyAgent}. It runs on the store's loop. */
@@ -45,8 +44,7 @@ public final class ShippingService {
   private long measureAtMs = Long.MIN_VALUE;
   private volatile long roomBytes = MOST_LOG_BYTES;
 
-  public ShippingService(
-      Loop loop, Path folder, LocalReplicas holdings, DiskWorkers workers) {
+  public ShippingService(Loop loop, Path folder, LocalReplicas holdings, DiskWorkers workers) {
     this.loop = loop;
     this.folder = folder;
     this.holdings = holdings;

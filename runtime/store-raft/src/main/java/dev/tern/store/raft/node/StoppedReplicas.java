@@ -1,9 +1,6 @@
 package dev.tern.store.raft.node;
 
 import dev.tern.core.Limits;
-import dev.tern.store.raft.machine.ShardCustody;
-import java.util.stream.IntStream;
-
 import dev.tern.core.port.Address;
 import dev.tern.core.store.StoppedStore;
 import dev.tern.core.store.Store;
@@ -12,6 +9,7 @@ import dev.tern.store.raft.group.StoppedReplica;
 import dev.tern.store.raft.group.guard.LogPosition;
 import dev.tern.store.raft.group.log.BackgroundJobs;
 import dev.tern.store.raft.identity.StoreIdentity;
+import dev.tern.store.raft.machine.ShardCustody;
 import dev.tern.store.raft.machine.StandbyEntries;
 import dev.tern.store.raft.machine.TableMachine;
 import dev.tern.store.raft.wire.GroupView;
@@ -22,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /**
  * The best copies of each of a region's groups that some stopped nodes hold, or have kept aside.
@@ -77,9 +76,11 @@ public final class StoppedReplicas implements StoppedStore {
       for (int group = 0; group < copies.mostGroups(); group++) {
         groups.add(read(group, nodes, progress));
       }
-      standby = !groups.getFirst().isEmpty() && StandbyEntries.isStandby(groups.getFirst().getFirst());
+      standby =
+          !groups.getFirst().isEmpty() && StandbyEntries.isStandby(groups.getFirst().getFirst());
       if (groups.stream().skip(store.fixed().groups()).anyMatch(it -> !it.isEmpty())) {
-        StandbyEntries.takeOver(groups.stream().map(it -> it.isEmpty() ? null : it.getFirst()).toList());
+        StandbyEntries.takeOver(
+            groups.stream().map(it -> it.isEmpty() ? null : it.getFirst()).toList());
       }
       for (int group = groups.size() - 1; group >= 0; group--) {
         for (TableMachine machine : groups.get(group)) {
@@ -153,9 +154,13 @@ public final class StoppedReplicas implements StoppedStore {
 
   /** A sealed shard is no rival of the group that has taken it. */
   private List<TableMachine> machinesOf(int shard) {
-    List<History> whole = histories.stream().filter(it -> it.shards().get(shard).isWhole()).toList();
+    List<History> whole =
+        histories.stream().filter(it -> it.shards().get(shard).isWhole()).toList();
     return whole.stream()
-        .filter(it -> it.group() == whole.getFirst().group() || it.shards().get(shard).phase() != ShardCustody.Phase.SEALED)
+        .filter(
+            it ->
+                it.group() == whole.getFirst().group()
+                    || it.shards().get(shard).phase() != ShardCustody.Phase.SEALED)
         .map(History::machine)
         .toList();
   }

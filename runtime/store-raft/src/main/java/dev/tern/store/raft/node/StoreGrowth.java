@@ -46,14 +46,21 @@ final class StoreGrowth {
   private final BitSet adopted = new BitSet();
   private boolean busy;
 
-  StoreGrowth(Loop loop, DiskWorkers workers, LocalReplicas holdings, ShardRoutes routes, Directory directory, StoreSettings settings) {
+  StoreGrowth(
+      Loop loop,
+      DiskWorkers workers,
+      LocalReplicas holdings,
+      ShardRoutes routes,
+      Directory directory,
+      StoreSettings settings) {
     this.loop = loop;
     this.workers = workers;
     this.holdings = holdings;
     this.routes = routes;
     founded = settings.groups();
     siteTerm = StoreSettings.siteTermOf(settings.founders());
-    listing = new GroupListing(new RaftStore(loop, routes, siteTerm).shipping(), directory, founded);
+    listing =
+        new GroupListing(new RaftStore(loop, routes, siteTerm).shipping(), directory, founded);
   }
 
   /** {@code agent} has the topology, if the node has one. */
@@ -64,7 +71,9 @@ final class StoreGrowth {
       busy = true;
       workers.read(
           loop,
-          () -> new Logged(siteTerm > 0 && !StandbyEntries.isPromoted(machine), LedgerRow.of(machine)),
+          () ->
+              new Logged(
+                  siteTerm > 0 && !StandbyEntries.isPromoted(machine), LedgerRow.of(machine)),
           logged -> {
             holdings.learn(logged.ledger());
             GroupLedger next = next(planner, logged.mirror(), agent);
@@ -80,11 +89,16 @@ final class StoreGrowth {
   private void logged(GroupLedger next, ReplicaResult outcome) {
     busy = false;
     if (outcome instanceof ReplicaResult.Done) {
-      LOG.info("The store has {} groups that are open, {} that wait and {} being founded", next.open(), next.running() - next.open(), next.founders().size());
+      LOG.info(
+          "The store has {} groups that are open, {} that wait and {} being founded",
+          next.open(),
+          next.running() - next.open(),
+          next.founders().size());
     }
   }
 
-  private GroupLedger next(GroupCountPlanner planner, boolean mirror, @Nullable StandbyAgent agent) {
+  private GroupLedger next(
+      GroupCountPlanner planner, boolean mirror, @Nullable StandbyAgent agent) {
     GroupLedger known = holdings.known().ledger();
     if (mirror) {
       return planner.found(known, planner.shippedGroups());
@@ -104,9 +118,17 @@ final class StoreGrowth {
 
   /** In a promoted store, a group that was not in the cut may still be the old site's mirror. */
   private boolean areAdopted(GroupLedger known) {
-    int[] left = IntStream.range(known.open(), known.running()).filter(it -> siteTerm > 0 && !adopted.get(it)).toArray();
+    int[] left =
+        IntStream.range(known.open(), known.running())
+            .filter(it -> siteTerm > 0 && !adopted.get(it))
+            .toArray();
     for (int group : left) {
-      routes.client(group).propose(RegionRequests.adopt(), _ -> true, result -> adopted.set(group, adopted.get(group) || result instanceof Result.Ok));
+      routes
+          .client(group)
+          .propose(
+              RegionRequests.adopt(),
+              _ -> true,
+              result -> adopted.set(group, adopted.get(group) || result instanceof Result.Ok));
     }
     return left.length == 0;
   }

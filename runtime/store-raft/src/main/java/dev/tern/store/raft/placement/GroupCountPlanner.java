@@ -55,7 +55,9 @@ public final class GroupCountPlanner {
         ? new GroupLedger(
             ledger.running(),
             ledger.open(),
-            IntStream.range(ledger.running(), wanted).mapToObj(_ -> replicas.chooseFounders()).toList())
+            IntStream.range(ledger.running(), wanted)
+                .mapToObj(_ -> replicas.chooseFounders())
+                .toList())
         : ledger;
   }
 }

@@ -1,16 +1,15 @@
 package dev.tern.store.raft.placement;
 
-import dev.tern.store.raft.wire.GroupLedger;
-import java.util.Collections;
-
 import dev.tern.core.Check;
 import dev.tern.core.port.Address;
+import dev.tern.store.raft.wire.GroupLedger;
 import dev.tern.store.raft.wire.GroupView;
 import dev.tern.store.raft.wire.PlacementPlan;
 import dev.tern.store.raft.wire.StoreMessage.Offer;
 import dev.tern.store.raft.wire.StoreMessage.Report;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -168,7 +167,11 @@ public final class RegionPlanner {
     List<Address> members = new ArrayList<>();
     List<Address> left = new ArrayList<>(candidates());
     while (members.size() < foundingSize()) {
-      members.add(Collections.min(left, Comparator.comparingLong((Address node) -> sharingZone(node, members)).thenComparingInt(this::load)));
+      members.add(
+          Collections.min(
+              left,
+              Comparator.comparingLong((Address node) -> sharingZone(node, members))
+                  .thenComparingInt(this::load)));
       left.remove(members.getLast());
       replicas.merge(members.getLast(), 1, Integer::sum);
     }
@@ -302,7 +305,9 @@ public final class RegionPlanner {
   }
 
   private List<PlacementPlan> steadyPlans() {
-    return Arrays.stream(plans).filter(plan -> plan.fresh() && !plan.moving() && plan.group() < running).toList();
+    return Arrays.stream(plans)
+        .filter(plan -> plan.fresh() && !plan.moving() && plan.group() < running)
+        .toList();
   }
 
   private List<PlacementPlan> healthyPlans() {

@@ -1,7 +1,5 @@
 package dev.tern.store.raft.standby;
 
-import java.util.concurrent.Executor;
-
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.directory.Standby;
@@ -25,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -71,7 +70,12 @@ public final class StandbyAgent implements AutoCloseable {
 
   /** Takes over the STANDBY protocol of the loop, which is that of {@link #ENDPOINT}. */
   public StandbyAgent(Loop loop, Network network, GuestDesk desk) {
-    this(loop, network, desk, Executors.newSingleThreadExecutor(Thread.ofPlatform().name("tern-standby-fill").daemon().factory()));
+    this(
+        loop,
+        network,
+        desk,
+        Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("tern-standby-fill").daemon().factory()));
   }
 
   /** {@code reader} runs what waits for the tables. */

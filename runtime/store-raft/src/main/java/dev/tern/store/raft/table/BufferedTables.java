@@ -1,7 +1,5 @@
 package dev.tern.store.raft.table;
 
-import java.util.function.LongSupplier;
-
 import dev.tern.api.View;
 import dev.tern.api.spi.Input;
 import dev.tern.core.Check;
@@ -24,6 +22,7 @@ import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
@@ -136,7 +135,8 @@ public final class BufferedTables implements Tables {
   }
 
   /** With memory that changes as the node's other replicas come and go. */
-  public BufferedTables(Path folder, BlockCache cache, LongSupplier shareBytes, Compaction compaction)
+  public BufferedTables(
+      Path folder, BlockCache cache, LongSupplier shareBytes, Compaction compaction)
       throws IOException {
     database = new RocksDatabase(folder, cache, UNUSED_MEMTABLE_BYTES, compaction, true);
     // A little different on each replica, so that they do not all fold at the same entry.

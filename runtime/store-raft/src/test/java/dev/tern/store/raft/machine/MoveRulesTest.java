@@ -1,24 +1,22 @@
 package dev.tern.store.raft.machine;
 
-import dev.tern.core.port.Address;
-import dev.tern.core.standby.ShippedEntry;
-import dev.tern.store.raft.wire.GroupLedger;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
+import dev.tern.core.port.Address;
 import dev.tern.core.standby.LogPoint;
 import dev.tern.core.standby.LogSpan;
+import dev.tern.core.standby.ShippedEntry;
 import dev.tern.core.standby.StandbyGroup;
 import dev.tern.core.standby.StandbyRequest;
-import dev.tern.core.store.Commit;
 import dev.tern.core.store.LogVector;
 import dev.tern.core.store.Store;
 import dev.tern.store.raft.machine.ShardCustody.Phase;
 import dev.tern.store.raft.table.BlockCache;
 import dev.tern.store.raft.table.BufferedTables;
 import dev.tern.store.raft.table.Compaction;
+import dev.tern.store.raft.wire.GroupLedger;
 import dev.tern.testkit.contract.Batch;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -100,8 +98,12 @@ class MoveRulesTest {
     void ship(Group from, byte[] entry) throws IOException {
       from.log(entry);
       long index = from.machine.appliedIndex();
-      ShippedEntry shipped = Objects.requireNonNull(StandbyEntries.shipped(index, 1, new Input(entry)));
-      ask(new StandbyRequest.Ship(LogVector.startOf(1), new LogSpan(index - 1, new LogPoint(index, 1), List.of(shipped))));
+      ShippedEntry shipped =
+          Objects.requireNonNull(StandbyEntries.shipped(index, 1, new Input(entry)));
+      ask(
+          new StandbyRequest.Ship(
+              LogVector.startOf(1),
+              new LogSpan(index - 1, new LogPoint(index, 1), List.of(shipped))));
     }
 
     Group promote() throws IOException {
@@ -208,9 +210,14 @@ class MoveRulesTest {
   }
 
   @Test
-  void aGroupThatWasNotInTheCutTakesShardsOnceItIsAdoptedAndNothingMoreThatIsShipped() throws IOException {
+  void aGroupThatWasNotInTheCutTakesShardsOnceItIsAdoptedAndNothingMoreThatIsShipped()
+      throws IOException {
     Group guest = target.filled(1);
-    assertThat(guest.log(new MoveStep(SHARD, 1, new MoveStep.Expect(0)).entry(LogVector.NONE)).remaining()).isZero();
+    assertThat(
+            guest
+                .log(new MoveStep(SHARD, 1, new MoveStep.Expect(0)).entry(LogVector.NONE))
+                .remaining())
+        .isZero();
     guest.log(RegionRequests.adopt());
     assertThat(guest.step(new MoveStep.Expect(0)).applied()).isTrue();
     FillStep.Start empty = FillStep.Start.of(target.machine);
@@ -255,9 +262,12 @@ class MoveRulesTest {
   @Test
   void theFirstChoiceOfFoundersStands() throws IOException {
     for (String node : List.of("first", "second")) {
-      source.log(LedgerRow.entry(new GroupLedger(1, 1, List.of(List.of(new Address("eu", node, 1, 0))))));
+      source.log(
+          LedgerRow.entry(new GroupLedger(1, 1, List.of(List.of(new Address("eu", node, 1, 0))))));
     }
-    assertThat(LedgerRow.of(source.machine).foundersOf(1)).extracting(Address::host).containsExactly("first");
+    assertThat(LedgerRow.of(source.machine).foundersOf(1))
+        .extracting(Address::host)
+        .containsExactly("first");
   }
 
   private static Batch third() {

@@ -186,7 +186,8 @@ class StandbyRowsTest {
 
   /** Each step is sent twice, and the log grows between the pages. Returns how many there were. */
   private int fill(Source source, long term) throws IOException {
-    FillState state = take(new FillStep.Begin(term, source.end(), statesOf(source.machine), List.of()));
+    FillState state =
+        take(new FillStep.Begin(term, source.end(), statesOf(source.machine), List.of()));
     int pages = 0;
     for (; !state.next().isEnd(); pages++) {
       LogSpan span = source.grow(15, LogVector.NONE);

@@ -1,13 +1,12 @@
 package dev.tern.store.raft.placement;
 
-import dev.tern.store.raft.wire.GroupLedger;
-
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.core.port.Address;
 import dev.tern.store.raft.config.StoreSettings.Node;
+import dev.tern.store.raft.wire.GroupLedger;
 import dev.tern.store.raft.wire.GroupView;
 import dev.tern.store.raft.wire.PlacementPlan;
 import dev.tern.store.raft.wire.StoreMessage.Report;
@@ -279,7 +278,9 @@ class RegionPlannerTest {
                 slow.contains(node.address()) ? 20_000 : 200,
                 led,
                 hosted.getOrDefault(node, List.of()),
-                0, GroupLedger.of(0), 0),
+                0,
+                GroupLedger.of(0),
+                0),
             nowMs);
       }
       lastPlans = planner.plan(nowMs);
