@@ -1,7 +1,5 @@
 package dev.tern.server;
 
-import dev.tern.store.raft.node.ReplicaPurge;
-
 import dev.tern.api.spi.Answer;
 import dev.tern.core.directory.Standby;
 import dev.tern.core.directory.Topology;
@@ -13,6 +11,7 @@ import dev.tern.store.raft.StoreNode;
 import dev.tern.store.raft.config.StoreSettings;
 import dev.tern.store.raft.group.ReplicaHealth;
 import dev.tern.store.raft.group.log.DurableFolders;
+import dev.tern.store.raft.node.ReplicaPurge;
 import dev.tern.store.raft.node.ReplicaPurge.PurgeProgress;
 import dev.tern.store.raft.standby.GuestDesk;
 import dev.tern.store.raft.table.AtomicFolders;
@@ -194,9 +193,15 @@ final class GuestStores implements GuestDesk, AutoCloseable {
         boolean spare =
             Objects.requireNonNull(topology.region(id.region())).standby().spare() == region;
         if (spare && !order.positions().isEmpty()) {
-          all.add(store.purgeAsSpare(order.positions().getOrDefault(id.region(), Map.of(0, ReplicaPurge.NO_MARK))));
+          all.add(
+              store.purgeAsSpare(
+                  order.positions().getOrDefault(id.region(), Map.of(0, ReplicaPurge.NO_MARK))));
         } else if (!spare && !order.marks().isEmpty()) {
-          all.add(store.purge(order.shard(), order.marks().getOrDefault(id.region(), ReplicaPurge.NO_MARK), true));
+          all.add(
+              store.purge(
+                  order.shard(),
+                  order.marks().getOrDefault(id.region(), ReplicaPurge.NO_MARK),
+                  true));
         }
       }
     }

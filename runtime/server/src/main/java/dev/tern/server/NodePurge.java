@@ -1,7 +1,5 @@
 package dev.tern.server;
 
-import dev.tern.store.raft.node.ReplicaPurge;
-
 import dev.tern.core.directory.SiteDuties;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Address;
@@ -10,6 +8,7 @@ import dev.tern.server.http.Gateway;
 import dev.tern.server.sight.PurgeBroadcast.PurgeOrder;
 import dev.tern.server.sight.PurgeBroadcast.PurgeReport;
 import dev.tern.store.raft.StoreNode;
+import dev.tern.store.raft.node.ReplicaPurge;
 import dev.tern.store.raft.node.ReplicaPurge.PurgeProgress;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -32,7 +31,8 @@ record NodePurge(NodeConfig config, NodeComponents parts, GuestStores guests) {
     List<CompletableFuture<PurgeProgress>> all = new ArrayList<>();
     all.add(
         parts.store() instanceof StoreNode store && config.store().postgresUrl() == null
-            ? store.purge(order.shard(), order.marks().getOrDefault(region, ReplicaPurge.NO_MARK), false)
+            ? store.purge(
+                order.shard(), order.marks().getOrDefault(region, ReplicaPurge.NO_MARK), false)
             : CompletableFuture.completedFuture(PurgeProgress.NO_REPLICA));
     try {
       all.addAll(guests.purge(order));
@@ -68,6 +68,9 @@ record NodePurge(NodeConfig config, NodeComponents parts, GuestStores guests) {
             .toList();
     Map<Integer, Long> positions = stores.getFirst().positions();
     return new PurgeReport(
-        config.address(), left, members, positions.isEmpty() ? Map.of() : Map.of(region, positions));
+        config.address(),
+        left,
+        members,
+        positions.isEmpty() ? Map.of() : Map.of(region, positions));
   }
 }

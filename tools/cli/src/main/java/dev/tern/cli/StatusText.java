@@ -1,9 +1,8 @@
 package dev.tern.cli;
 
-import dev.tern.store.raft.wire.GroupView;
-
 import dev.tern.server.sight.ClusterOverview;
 import dev.tern.server.sight.StandbySummary;
+import dev.tern.store.raft.wire.GroupView;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -71,7 +70,12 @@ final class StatusText {
         ? List.of()
         : List.of(
             "%s has %d store %s, and no shard is stored on %s%s."
-                .formatted(region.name(), report.storeGroups(), report.storeGroups() == 1 ? "group" : "groups", idle.stream().limit(MOST_NAMES).collect(Collectors.joining(", ")), more));
+                .formatted(
+                    region.name(),
+                    report.storeGroups(),
+                    report.storeGroups() == 1 ? "group" : "groups",
+                    idle.stream().limit(MOST_NAMES).collect(Collectors.joining(", ")),
+                    more));
   }
 
   private static List<String> row(ClusterOverview.Region region) {

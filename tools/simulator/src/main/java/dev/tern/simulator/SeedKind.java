@@ -1,15 +1,12 @@
 package dev.tern.simulator;
 
-import dev.tern.simulator.store.GrowthSimulation;
-import dev.tern.testkit.world.World;
-import java.util.List;
-
 import dev.tern.simulator.recovery.RecoverySimulation;
 import dev.tern.simulator.rollback.RollbackSimulation;
 import dev.tern.simulator.standby.BackupSimulation;
 import dev.tern.simulator.standby.MixedSimulation;
 import dev.tern.simulator.standby.StandbySimulation;
 import dev.tern.simulator.store.DirectorySimulation;
+import dev.tern.simulator.store.GrowthSimulation;
 import dev.tern.simulator.store.GuestSimulation;
 import dev.tern.simulator.store.StoreSimulation;
 import dev.tern.testkit.rooms.RoomSimulation;
@@ -17,6 +14,8 @@ import dev.tern.testkit.simulation.ReceiptSimulation;
 import dev.tern.testkit.simulation.SeedReport;
 import dev.tern.testkit.simulation.Simulation;
 import dev.tern.testkit.upgrade.UpgradeSimulation;
+import dev.tern.testkit.world.World;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -104,8 +103,15 @@ public enum SeedKind {
       return GrowthSimulation.run(seed, trace);
     }
     List<SeedKind> kinds = List.of(CALLS, RECOVERY, UPGRADES, ROLLBACKS, STANDBYS, MIXED, BACKUPS);
-    SeedReport report = kinds.get(Math.floorMod(seed / 2, kinds.size())).run(seed / 2 | World.GROWING, trace);
-    return new SeedReport(seed, report.failure(), report.digest(), report.virtualMs(), report.turns(), report.counters());
+    SeedReport report =
+        kinds.get(Math.floorMod(seed / 2, kinds.size())).run(seed / 2 | World.GROWING, trace);
+    return new SeedReport(
+        seed,
+        report.failure(),
+        report.digest(),
+        report.virtualMs(),
+        report.turns(),
+        report.counters());
   }
 
   private static SeedReport calls(long seed, @Nullable Consumer<String> trace) {

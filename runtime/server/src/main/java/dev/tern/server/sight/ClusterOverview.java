@@ -1,7 +1,5 @@
 package dev.tern.server.sight;
 
-import java.util.Map;
-
 import dev.tern.core.cluster.MembershipStatus;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.state.ActorFailures;
@@ -9,6 +7,7 @@ import dev.tern.store.raft.group.ReplicaHealth;
 import dev.tern.store.raft.node.DiskStatus;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;

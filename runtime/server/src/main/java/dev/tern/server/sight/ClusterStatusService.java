@@ -179,7 +179,8 @@ public final class ClusterStatusService {
         typeNames(),
         Stream.concat(ClusterDiagnosis.of(config.region(), regions).stream(), ofStandbys.stream())
             .toList(),
-        regions, ClusterOverview.groupsOf(regions));
+        regions,
+        ClusterOverview.groupsOf(regions));
   }
 
   private List<String> typeNames() {

@@ -99,7 +99,9 @@ record NodeReport(
             loops.stream().flatMap(it -> it.hottest().stream()).map(it -> describe(subject, it))),
         history,
         subject.recorders().stream().flatMap(MetricsHistory::bans).distinct().toList(),
-        config.store().postgresUrl() == null ? Math.max(config.store().groups(), subject.openGroups().getAsInt()) : 0,
+        config.store().postgresUrl() == null
+            ? Math.max(config.store().groups(), subject.openGroups().getAsInt())
+            : 0,
         ShippingLag.worst(subject.shipping().get().values().stream().map(ShippingLag::of)));
   }
 

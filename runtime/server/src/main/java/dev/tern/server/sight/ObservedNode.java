@@ -1,7 +1,5 @@
 package dev.tern.server.sight;
 
-import java.util.function.IntSupplier;
-
 import dev.tern.core.cluster.Routes;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.schema.Catalog;
@@ -15,6 +13,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 
 /**

@@ -16,13 +16,18 @@ import java.util.function.Function;
 public final class PurgeBroadcast {
   /**
    * @param marks the erasure mark of each region, by its id
-   * @param positions by region and then by group, where the logs had passed those marks, or none to leave the spares out
+   * @param positions by region and then by group, where the logs had passed those marks, or none to
+   *     leave the spares out
    */
-  public record PurgeOrder(int shard, Map<Integer, Long> marks, Map<Integer, Map<Integer, Long>> positions) {}
+  public record PurgeOrder(
+      int shard, Map<Integer, Long> marks, Map<Integer, Map<Integer, Long>> positions) {}
 
   /** One node's answer. {@code members} are the nodes that must answer too. */
   public record PurgeReport(
-      Address node, List<String> left, List<Address> members, Map<Integer, Map<Integer, Long>> positions) {}
+      Address node,
+      List<String> left,
+      List<Address> members,
+      Map<Integer, Map<Integer, Long>> positions) {}
 
   private record RegionPurge(List<String> left, Map<Integer, Map<Integer, Long>> positions) {}
 
@@ -95,7 +100,11 @@ public final class PurgeBroadcast {
     for (PurgeReport report : reports) {
       report.positions.forEach(
           (region, groups) ->
-              groups.forEach((group, at) -> positions.computeIfAbsent(region, _ -> new HashMap<>()).merge(group, at, Math::min)));
+              groups.forEach(
+                  (group, at) ->
+                      positions
+                          .computeIfAbsent(region, _ -> new HashMap<>())
+                          .merge(group, at, Math::min)));
     }
     return new RegionPurge(List.copyOf(left), positions);
   }

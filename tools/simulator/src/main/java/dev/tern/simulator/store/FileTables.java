@@ -1,7 +1,5 @@
 package dev.tern.simulator.store;
 
-import java.util.function.IntConsumer;
-
 import dev.tern.api.View;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
@@ -22,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.IntConsumer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 

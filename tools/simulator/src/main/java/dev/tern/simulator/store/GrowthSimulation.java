@@ -49,7 +49,13 @@ public final class GrowthSimulation {
     world.traceTo(trace);
     StoreSeedPlan drawn = StoreSeedPlan.draw(world.random());
     List<Integer> shards =
-        world.random().ints(Limits.SHARDS / 2, Limits.SHARDS).distinct().limit(WATCHED_SHARDS + 1).boxed().toList();
+        world
+            .random()
+            .ints(Limits.SHARDS / 2, Limits.SHARDS)
+            .distinct()
+            .limit(WATCHED_SHARDS + 1)
+            .boxed()
+            .toList();
     StoreSeedPlan shape =
         new StoreSeedPlan(
             StoreCluster.REPLICAS,
@@ -60,7 +66,8 @@ public final class GrowthSimulation {
             16 * drawn.snapshotLogBytes(),
             ScrubSettings.DEFAULT.intervalMs(),
             drawn.mishaps());
-    return StoreSimulation.run(seed, world, shape, cluster -> new GrowthSimulation(cluster, shards.getLast()).play());
+    return StoreSimulation.run(
+        seed, world, shape, cluster -> new GrowthSimulation(cluster, shards.getLast()).play());
   }
 
   private void play() {
@@ -127,7 +134,10 @@ public final class GrowthSimulation {
       spoilADisk(cluster.any(cluster.machines));
       operator.heal();
     }
-    operator.require("the store did not come to " + groups + " groups", () -> {}, () -> cluster.machines.stream().anyMatch(it -> it.openGroups() >= groups));
+    operator.require(
+        "the store did not come to " + groups + " groups",
+        () -> {},
+        () -> cluster.machines.stream().anyMatch(it -> it.openGroups() >= groups));
     cluster.hurried = true;
     world.after(4_000 * World.MS, () -> cluster.hurried = false);
     if (!disturbMoves()) {
@@ -140,7 +150,9 @@ public final class GrowthSimulation {
   private boolean disturbMoves() {
     for (int faults = 0; faults < AIMED_FAULTS; faults++) {
       if (world.chance(0.4)) {
-        cluster.any(cluster.machines).askStore((loop, store) -> new StoreBackup(cluster, loop, store));
+        cluster
+            .any(cluster.machines)
+            .askStore((loop, store) -> new StoreBackup(cluster, loop, store));
       }
       stepping = null;
       world.runUntil(() -> stepping != null, 5_000);
@@ -163,7 +175,9 @@ public final class GrowthSimulation {
         erasure.erase(standby);
         erasure = null;
       } else if (world.chance(0.15)) {
-        cluster.any(cluster.machines).askStore((loop, store) -> new StoreBackup(cluster, loop, store));
+        cluster
+            .any(cluster.machines)
+            .askStore((loop, store) -> new StoreBackup(cluster, loop, store));
       } else if (standby != null && world.chance(0.15)) {
         cluster.any(standby.machines()).crash(world.chance(0.5), world.random().nextInt(3_000));
       } else if (!spoilADisk(victim)) {
@@ -190,7 +204,8 @@ public final class GrowthSimulation {
     episodes.nemesis.calm();
     holders.promote();
     long sinceNanos = world.nanos();
-    operator.require("the promoted store confirmed nothing", () -> {}, () -> cluster.hasConfirmed(sinceNanos));
+    operator.require(
+        "the promoted store confirmed nothing", () -> {}, () -> cluster.hasConfirmed(sinceNanos));
     awaitMoves(cluster.machines.stream().mapToInt(StoreMachine::openGroups).max().orElseThrow());
     DisksLeft.requireWritesBy(cluster, world.nanos());
   }
@@ -201,11 +216,22 @@ public final class GrowthSimulation {
     Set<Integer> left = new TreeSet<>(cluster.shape.shards());
     operator.require(
         "the shards did not move",
-        () -> cluster.any(cluster.machines).askStore((_, store) -> left.forEach(shard -> store.check(store.groupOf(shard), probe(shard), result -> {
-          if (result instanceof Result.Ok && store.groupOf(shard) >= layout.groupOf(shard)) {
-            left.remove(shard);
-          }
-        }))),
+        () ->
+            cluster
+                .any(cluster.machines)
+                .askStore(
+                    (_, store) ->
+                        left.forEach(
+                            shard ->
+                                store.check(
+                                    store.groupOf(shard),
+                                    probe(shard),
+                                    result -> {
+                                      if (result instanceof Result.Ok
+                                          && store.groupOf(shard) >= layout.groupOf(shard)) {
+                                        left.remove(shard);
+                                      }
+                                    }))),
         left::isEmpty);
     world.count("growth: the store came to " + groups + " groups");
   }

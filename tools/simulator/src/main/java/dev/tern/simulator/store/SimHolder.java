@@ -20,7 +20,11 @@ final class SimHolder {
       // The name only tells the store that it is a guest.
       String name = new GuestId(0, 1, region.charAt(0)).founderName(number);
       Address address = new Address(StoreCluster.REGION, name, 7000, 0);
-      machines.add(new StoreMachine(cluster, new StoreSettings.Node(name, "zone-" + number, address), cluster.shape.groups()));
+      machines.add(
+          new StoreMachine(
+              cluster,
+              new StoreSettings.Node(name, "zone-" + number, address),
+              cluster.shape.groups()));
       machines.getLast().guestOf = this;
     }
   }
@@ -45,6 +49,7 @@ final class SimHolder {
   /** Its entry, with these machines for its seeds. */
   Topology.Region entryIn(Topology topology) {
     return SimStandbyLoop.entryOf(topology, region)
-        .withSeeds(machines.stream().map(it -> new Address(region, it.self.name(), 7000, 0)).toList());
+        .withSeeds(
+            machines.stream().map(it -> new Address(region, it.self.name(), 7000, 0)).toList());
   }
 }

@@ -33,7 +33,10 @@ final class SimStandbyLoop implements GuestDesk {
   }
 
   static Topology.Region entryOf(Topology topology, String name) {
-    return topology.regions().stream().filter(it -> it.name().equals(name)).findFirst().orElseThrow();
+    return topology.regions().stream()
+        .filter(it -> it.name().equals(name))
+        .findFirst()
+        .orElseThrow();
   }
 
   void follow(Directory directory, int siteTerm) {
@@ -53,9 +56,12 @@ final class SimStandbyLoop implements GuestDesk {
   public void log(GuestId guest, int group, long id, byte[] entry, Answer answer) {
     Answer renaming =
         (reply, others) ->
-            answer.give(reply, others.stream().map(it -> new Address(site, it.host(), it.port(), 0)).toList());
+            answer.give(
+                reply,
+                others.stream().map(it -> new Address(site, it.host(), it.port(), 0)).toList());
     if (!node.logShipped(group, id, entry, renaming)) {
-      answer.give(ReplicaReply.refusal(id, ReplicaReply.Verdict.ELSEWHERE, "it has no store"), List.of());
+      answer.give(
+          ReplicaReply.refusal(id, ReplicaReply.Verdict.ELSEWHERE, "it has no store"), List.of());
     }
   }
 

@@ -24,8 +24,11 @@ final class StoreBackup {
     this.cluster = cluster;
     askedNanos = cluster.world.nanos();
     cuts = Objects.requireNonNull(store.cuts());
-    Topology.Region region = new Topology.Region(1, StoreCluster.REGION, Topology.Standing.ACTIVE, 0, List.of());
-    cut = new ClusterCut(loop, (_, number, step, done) -> cuts.step(number, step, done), List.of(region));
+    Topology.Region region =
+        new Topology.Region(1, StoreCluster.REGION, Topology.Standing.ACTIVE, 0, List.of());
+    cut =
+        new ClusterCut(
+            loop, (_, number, step, done) -> cuts.step(number, step, done), List.of(region));
     // Shards go on moving before they are read.
     var _ = cut.take().thenRun(() -> loop.scheduleMs(loop.random().nextInt(3_000), this::readNext));
   }
@@ -43,7 +46,10 @@ final class StoreBackup {
         result -> {
           switch (result) {
             case Result.Ok<Cuts.Rows>(Cuts.Rows rows) -> {
-              found.put(shard, StoreClient.writesIn(StoppedStore.valueIn(rows.page().entries(), StoreClient.KEY)));
+              found.put(
+                  shard,
+                  StoreClient.writesIn(
+                      StoppedStore.valueIn(rows.page().entries(), StoreClient.KEY)));
               readNext();
             }
             case Result.Failed<Cuts.Rows> it -> cut.lose(it.reason());
@@ -54,6 +60,14 @@ final class StoreBackup {
   private void finish() {
     var _ = cut.release();
     cluster.world.count("growth: a backup was read at one cut");
-    found.forEach((shard, writes) -> cluster.history.add(new StoreHistory.View(cluster.subject(shard), "a backup", askedNanos, cluster.world.nanos(), writes)));
+    found.forEach(
+        (shard, writes) ->
+            cluster.history.add(
+                new StoreHistory.View(
+                    cluster.subject(shard),
+                    "a backup",
+                    askedNanos,
+                    cluster.world.nanos(),
+                    writes)));
   }
 }

@@ -1,7 +1,5 @@
 package dev.tern.simulator.store;
 
-import java.util.Objects;
-
 import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
 import dev.tern.core.directory.Claim;
@@ -15,6 +13,7 @@ import dev.tern.testkit.invariant.Violation;
 import dev.tern.testkit.world.World;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.Optional;
 
 /**
@@ -59,7 +58,8 @@ final class StoreClient {
 
   private void later(Runnable step) {
     loop.scheduleMs(
-        loop.random().nextInt(cluster.hurried ? HURRIED_GAP_MS : LONGEST_GAP_MS), cluster.quiet ? () -> later(step) : step);
+        loop.random().nextInt(cluster.hurried ? HURRIED_GAP_MS : LONGEST_GAP_MS),
+        cluster.quiet ? () -> later(step) : step);
   }
 
   private void fence() {

@@ -1,13 +1,11 @@
 package dev.tern.simulator.store;
 
-import dev.tern.core.store.GroupLayout;
-import dev.tern.core.store.LogVector;
-import java.util.function.BiConsumer;
-
 import dev.tern.core.ActorId;
 import dev.tern.core.directory.Claim;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Address;
+import dev.tern.core.store.GroupLayout;
+import dev.tern.core.store.LogVector;
 import dev.tern.simulator.disk.SimDisk;
 import dev.tern.store.raft.config.StoreSettings;
 import dev.tern.store.raft.group.ReplicaHealth;
@@ -26,6 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -233,7 +232,10 @@ final class StoreCluster {
 
   private int groupsWithReplicas() {
     return IntStream.range(shape.groups(), GroupLayout.MOST_GROUPS)
-            .filter(group -> machines.stream().anyMatch(it -> it.health().containsKey(GroupView.nameOf(group))))
+            .filter(
+                group ->
+                    machines.stream()
+                        .anyMatch(it -> it.health().containsKey(GroupView.nameOf(group))))
             .max()
             .orElse(shape.groups() - 1)
         + 1;

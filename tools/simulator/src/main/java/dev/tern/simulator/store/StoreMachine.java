@@ -1,13 +1,9 @@
 package dev.tern.simulator.store;
 
-import dev.tern.core.store.Store;
-import dev.tern.store.raft.standby.StandbyAgent;
-import java.util.function.BiConsumer;
-import java.util.function.IntConsumer;
-
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.NodeNetwork;
+import dev.tern.core.store.Store;
 import dev.tern.simulator.disk.SimDisk;
 import dev.tern.simulator.raft.SimRaft;
 import dev.tern.simulator.raft.SimThreads;
@@ -21,6 +17,7 @@ import dev.tern.store.raft.identity.StoreIdentity;
 import dev.tern.store.raft.machine.TableMachine;
 import dev.tern.store.raft.node.DiskWorkers;
 import dev.tern.store.raft.node.StorePlatform;
+import dev.tern.store.raft.standby.StandbyAgent;
 import dev.tern.testkit.world.SimProcess;
 import dev.tern.testkit.world.World;
 import java.io.UncheckedIOException;
@@ -29,7 +26,9 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +42,8 @@ final class StoreMachine {
   private static final int STOP_MS = 15_000;
   private static final long SYNC_NANOS = 3 * World.MS;
 
-  private record Running(SimProcess process, Loop loop, Loop hostLoop, StoreNode node, StoreAdapters adapters) {}
+  private record Running(
+      SimProcess process, Loop loop, Loop hostLoop, StoreNode node, StoreAdapters adapters) {}
 
   record FileStorage(IntConsumer onMoveStep) implements StorePlatform.TableStorage {
     @Override
@@ -199,11 +199,19 @@ final class StoreMachine {
               cluster, node, self.address().region(), hostLoop, adapters.directory())
           .poll();
       if (cluster.followsTopology && region().equals(StoreCluster.REGION)) {
-        Address desk = new Address(site(), self.address().host(), self.address().port(), StandbyAgent.ENDPOINT);
-        new SimStandbyLoop(started.newLoop(), cluster.internet.bind(started, desk), threads.memoryThread(), node, site())
+        Address desk =
+            new Address(
+                site(), self.address().host(), self.address().port(), StandbyAgent.ENDPOINT);
+        new SimStandbyLoop(
+                started.newLoop(),
+                cluster.internet.bind(started, desk),
+                threads.memoryThread(),
+                node,
+                site())
             .follow(adapters.directory(), StoreSettings.siteTermOf(settings.founders()));
       }
-      if (region().equals(StoreCluster.REGION) && (guestOf == null || cluster.machines.contains(this))) {
+      if (region().equals(StoreCluster.REGION)
+          && (guestOf == null || cluster.machines.contains(this))) {
         startClients();
       }
     }

@@ -71,7 +71,11 @@ final class StoreStandby {
     holders().forEach(it -> it.found(operator));
     holders().forEach(holder -> amend(holder::entryIn));
     int spareId = spare == null ? 0 : spare.entryIn(topology).id();
-    amendPlan(it -> it.region() != 0 ? it : it.renewed(standby.entryIn(topology).id(), spareId, cluster.shape.groups()));
+    amendPlan(
+        it ->
+            it.region() != 0
+                ? it
+                : it.renewed(standby.entryIn(topology).id(), spareId, cluster.shape.groups()));
     poll();
     if (spare != null) {
       awaitAll("the spare did not answer", ShippingProgress::spareAnswers);
@@ -85,7 +89,10 @@ final class StoreStandby {
       }
     }
     long begunNanos = world.nanos();
-    operator.require("the standby did not store the term's start", () -> {}, () -> storedAsOfNanos >= begunNanos);
+    operator.require(
+        "the standby did not store the term's start",
+        () -> {},
+        () -> storedAsOfNanos >= begunNanos);
     amendPlan(it -> it.in(Standby.Phase.READY));
   }
 
@@ -95,19 +102,33 @@ final class StoreStandby {
         adapters -> {
           Shipping shipping = Objects.requireNonNull(adapters.store().shipping());
           shipping.see(cluster.seen.merge(plan().start()));
-          adapters.store().commit(group, Commit.empty(), result -> {
-            done[0] |= result instanceof Result.Ok;
-            cluster.seen = cluster.seen.merge(shipping.seen());
-          });
+          adapters
+              .store()
+              .commit(
+                  group,
+                  Commit.empty(),
+                  result -> {
+                    done[0] |= result instanceof Result.Ok;
+                    cluster.seen = cluster.seen.merge(shipping.seen());
+                  });
         };
-    operator.require("a term was not begun", () -> cluster.any(cluster.machines).askAdapters(attempt), () -> done[0]);
+    operator.require(
+        "a term was not begun",
+        () -> cluster.any(cluster.machines).askAdapters(attempt),
+        () -> done[0]);
   }
 
   private void awaitAll(String otherwise, Predicate<ShippingProgress> test) {
     operator.require(
         otherwise,
         () -> {},
-        () -> IntStream.range(0, plan().allGroups()).allMatch(group -> heard.get(group) instanceof ShippingProgress it && it.revision() == plan().revision() && test.test(it)));
+        () ->
+            IntStream.range(0, plan().allGroups())
+                .allMatch(
+                    group ->
+                        heard.get(group) instanceof ShippingProgress it
+                            && it.revision() == plan().revision()
+                            && test.test(it)));
   }
 
   /** As a host's gate does, it asks each group that the clients have needed. */
@@ -122,9 +143,12 @@ final class StoreStandby {
         .any(cluster.machines)
         .askAdapters(
             adapters -> {
-              for (int group = 0; group < Math.max(plan().allGroups(), cluster.seen.size()); group++) {
+              for (int group = 0;
+                  group < Math.max(plan().allGroups(), cluster.seen.size());
+                  group++) {
                 int asked = group;
-                Objects.requireNonNull(adapters.store().shipping()).progress(group, stored, it -> heard(asked, it));
+                Objects.requireNonNull(adapters.store().shipping())
+                    .progress(group, stored, it -> heard(asked, it));
               }
             });
   }
@@ -147,7 +171,8 @@ final class StoreStandby {
     List<StoreMachine> dead = List.copyOf(cluster.machines);
     cluster.machines.clear();
     long destroyedNanos = world.nanos();
-    cluster.history.accept(new StoreHistory.AcceptedLoss(storedAsOfNanos, destroyedNanos, destroyedNanos + 1));
+    cluster.history.accept(
+        new StoreHistory.AcceptedLoss(storedAsOfNanos, destroyedNanos, destroyedNanos + 1));
     dead.forEach(operator::declareGone);
     if (world.chance(0.2)) {
       world.count("growth: the standby's disks were backed up");
@@ -155,7 +180,11 @@ final class StoreStandby {
     }
     amendPlan(it -> it.in(Standby.Phase.PROMOTING));
     SimProcess process = new SimProcess(world, standby.region, "operator", SimProcess.Role.CLIENT);
-    HolderClient client = HolderClient.on(process.newLoop(), cluster.internet.bind(process, new Address(standby.region, "operator", 1, 0)), 2_500);
+    HolderClient client =
+        HolderClient.on(
+            process.newLoop(),
+            cluster.internet.bind(process, new Address(standby.region, "operator", 1, 0)),
+            2_500);
     boolean[] busy = {false};
     boolean[] promoted = {false};
     operator.require(
@@ -163,13 +192,17 @@ final class StoreStandby {
         () -> {
           if (!busy[0]) {
             busy[0] = true;
-            new StandbyTakeover(plan(), client.link(() -> topology, own(topology).id()), result -> {
-              busy[0] = false;
-              promoted[0] |= result instanceof Result.Ok;
-              if (result instanceof Result.Failed<LogVector> it && it.forGood()) {
-                throw new Violation("StandbyCanBePromoted", it.reason());
-              }
-            }).run();
+            new StandbyTakeover(
+                    plan(),
+                    client.link(() -> topology, own(topology).id()),
+                    result -> {
+                      busy[0] = false;
+                      promoted[0] |= result instanceof Result.Ok;
+                      if (result instanceof Result.Failed<LogVector> it && it.forGood()) {
+                        throw new Violation("StandbyCanBePromoted", it.reason());
+                      }
+                    })
+                .run();
           }
         },
         () -> promoted[0]);
@@ -193,16 +226,21 @@ final class StoreStandby {
 
   /** Proposes the entry until that changes nothing. */
   private void amend(Function<Topology, Topology.Region> entry) {
-    BooleanSupplier stands = () -> topology.version() > 0 && topology.regions().contains(entry.apply(topology));
+    BooleanSupplier stands =
+        () -> topology.version() > 0 && topology.regions().contains(entry.apply(topology));
     operator.require(
         "the directory did not take a topology",
-        () -> cluster.any(cluster.foreign).askAdapters(it -> {
-          if (topology.version() == 0) {
-            it.directory().propose(topology, this::learn);
-          } else if (!stands.getAsBoolean()) {
-            it.directory().propose(topology.with(entry.apply(topology)), this::learn);
-          }
-        }),
+        () ->
+            cluster
+                .any(cluster.foreign)
+                .askAdapters(
+                    it -> {
+                      if (topology.version() == 0) {
+                        it.directory().propose(topology, this::learn);
+                      } else if (!stands.getAsBoolean()) {
+                        it.directory().propose(topology.with(entry.apply(topology)), this::learn);
+                      }
+                    }),
         stands);
   }
 

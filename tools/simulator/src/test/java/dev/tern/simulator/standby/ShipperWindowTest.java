@@ -27,7 +27,21 @@ class ShipperWindowTest {
   private static final byte[] ENTRY = new byte[1 << 20];
   private static final Standby PLAN =
       new Standby(
-          Standby.Phase.READY, 1, 1, 1, STANDBY, 1, SPARE, 1, true, 0, 0, 0, 0, Standby.Lease.NONE, 0);
+          Standby.Phase.READY,
+          1,
+          1,
+          1,
+          STANDBY,
+          1,
+          SPARE,
+          1,
+          true,
+          0,
+          0,
+          0,
+          0,
+          Standby.Lease.NONE,
+          0);
 
   private final World world = new World(1);
   private final long[] held = new long[SPARE + 1];

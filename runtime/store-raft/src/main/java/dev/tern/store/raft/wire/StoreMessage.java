@@ -42,9 +42,11 @@ public sealed interface StoreMessage extends Message {
               in.readVarInt(),
               in.readList(GroupView::read),
               in.readList(Input::readVarInt),
-              in.readLong());
-      case Layout.TAG -> new Layout(in.readLong(), in.readList(PlacementPlan::read));
+              in.readLong(),
               GroupLedger.read(in),
+              in.readVarInt());
+      case Layout.TAG ->
+          new Layout(in.readLong(), in.readList(PlacementPlan::read), GroupLedger.read(in));
       case Offer.TAG ->
           new Offer(
               in.readString(),
@@ -79,7 +81,13 @@ public sealed interface StoreMessage extends Message {
    * @param serves whether the sender has a replica that has caught up
    * @param staysHome whether the directory's topology has no other active region to spread to
    */
-  record Status(Address from, GroupView view, boolean serves, boolean staysHome, long askedAtMs, int openGroups)
+  record Status(
+      Address from,
+      GroupView view,
+      boolean serves,
+      boolean staysHome,
+      long askedAtMs,
+      int openGroups)
       implements ToCaller {
     static final int TAG = 1;
 
@@ -92,7 +100,10 @@ public sealed interface StoreMessage extends Message {
     public void write(Output out) {
       from.write(out.writeByte(TAG));
       view.write(out);
-      out.writeBoolean(serves).writeBoolean(staysHome).writeLong(askedAtMs).writeVarLong(openGroups);
+      out.writeBoolean(serves)
+          .writeBoolean(staysHome)
+          .writeLong(askedAtMs)
+          .writeVarLong(openGroups);
     }
   }
 
@@ -195,7 +206,8 @@ public sealed interface StoreMessage extends Message {
   }
 
   /** Answers a {@link Report} with every group's plan, or with none if the version is the same. */
-  record Layout(long version, List<PlacementPlan> plans, GroupLedger groups) implements StoreMessage {
+  record Layout(long version, List<PlacementPlan> plans, GroupLedger groups)
+      implements StoreMessage {
     static final int TAG = 7;
 
     /** One with no news of the groups. */
