@@ -192,11 +192,11 @@ final class StoreMachine {
             StoreSettings.siteTermOf(settings.founders()),
             settings.directoryFounders(),
             node.identity()::store);
+    adapters.silenceOnce(node::ranSecondDirectory);
     node.identity().mismatch().thenAccept(reason -> refuse(started, reason));
     if (started.alive()) {
       running = new Running(started, loop, hostLoop, node, adapters);
-      new DirectoryCheckClient(
-              cluster, node, self.address().region(), hostLoop, adapters.directory())
+      new DirectoryCheckClient(cluster, self.address().region(), hostLoop, adapters.directory())
           .poll();
       if (cluster.followsTopology && region().equals(StoreCluster.REGION)) {
         Address desk =
