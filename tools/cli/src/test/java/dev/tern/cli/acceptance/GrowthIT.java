@@ -1,5 +1,8 @@
 package dev.tern.cli.acceptance;
 
+import dev.tern.core.Limits;
+import java.nio.file.Path;
+
 import static dev.tern.cli.acceptance.Patience.keys;
 import static dev.tern.cli.acceptance.Patience.until;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,19 +14,20 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.io.TempDir;
 
-/**
- * A region grows and shrinks under load. {@code -Dtern.growth.nodes=12} makes it larger, and adds a
- * case with a standby.
- */
+/** A region grows and shrinks under load. {@code -Dtern.growth.nodes=24} makes it larger. */
 class GrowthIT {
   private static final String REGION = "virginia";
   private static final int NODES = Integer.getInteger("tern.growth.nodes", 6);
+  private static final int GROUPS = Integer.highestOneBit(NODES / 3);
+  private static final int AT_ONCE = 5;
+  private static final Pattern MOVED = Pattern.compile("(\\d+) shards have moved out of shards-0");
 
   private final TestCluster cluster = new TestCluster(GrowthIT.class);
   private final SingleLoad load = new SingleLoad(keys("log", 24));
@@ -36,99 +40,83 @@ class GrowthIT {
   }
 
   @Test
-  void groupsComeAndGoWithTheNodesThroughKills() {
+  void noCallFailsAndTheGroupsOutlastTheNodesThatCame() {
     up("--regions 1");
+    cluster.local().growth().addNode(REGION);
+    assertThat(cluster.attempt("status").output()).contains("no shard is stored on virginia-4");
     grow();
     report("while it grew");
-    List<String> staying = names().subList(0, 3);
-    List<String> leaving = names().subList(3, NODES);
-    CompletableFuture<?> drained =
-        CompletableFuture.runAsync(() -> drain(leaving), Thread.ofVirtual()::start);
-    awaitLogged("DRAINING=");
-    for (String node : staying) {
-      cluster.run("fault kill " + node);
-      cluster.local().start(node);
-      cluster.local().awaitReady(node);
-    }
-    drained.join();
-    awaitGroups(1);
-    report("with the kills");
+    Patience.together(names().subList(3, NODES), node -> cluster.run("region drain-node " + node));
+    report("until it had shrunk");
+    assertThat(load.attempts().filter(it -> it.status() != Reply.Status.CONFIRMED)).isEmpty();
+
+    names().forEach(cluster::powerOff);
+    cluster.mend();
+    awaitGroups();
     load.assertLinearizable(cluster.java(REGION));
   }
 
   @Test
-  @EnabledIfSystemProperty(named = "tern.growth.nodes", matches = "\\d+")
-  void theStandbyFollowsAndIsPromotedInMidMove() {
-    up("--regions 3");
-    cluster.run("standby on");
-    until("a marked append", () -> mark("first"), Reply::served);
-    grow();
-    drain(names().subList(3, NODES));
-    awaitGroups(1);
-    report("while it grew and shrank");
-    load.assertLinearizable(cluster.java(REGION));
-    addNodes();
-    awaitLogged("{OPEN=[0, " + Integer.highestOneBit(NODES / 3));
+  void aGrownRegionIsBackedUpErasedAndPromoted(@TempDir Path backup) throws IOException {
+    up("--regions 3 --nodes 1");
     List<String> marked = keys("marked", 30);
     Patience.together(marked, key -> until("a marked append", () -> mark(key), Reply::served));
+    for (String key : keys("erased", 4)) {
+      until("an append", () -> first().append(key, "a-secret"), Reply::served);
+    }
+    grow();
+    cluster.run("backup --to " + backup);
+    keys("erased", 4).forEach(it -> cluster.run("erase SingleLog/" + it + " --wait 600 --without-backups"));
+    assertThat(cluster.filesWith("a-secret")).isEmpty();
+    load.assertLinearizable(cluster.java(REGION));
+
     cluster.run("promote " + REGION);
-    awaitGroups(1);
+    awaitGroups();
     for (String key : marked) {
-      assertThat(
-              until("a read", () -> cluster.http(REGION).getFirst().entries(key), Reply::served)
-                  .entries())
-          .containsExactly(key);
+      assertThat(until("a read", () -> first().entries(key), Reply::served).entries()).containsOnly(key);
     }
   }
 
+  private HttpEntrance first() {
+    return cluster.http(REGION).getFirst();
+  }
+
   private Reply mark(String key) {
-    return cluster.http(REGION).getFirst().update("SingleLog/" + key + "/appendSurviving", key);
+    return first().update("SingleLog/" + key + "/appendSurviving", key);
   }
 
   private void up(String shape) {
-    cluster.run(
-        "up " + shape + " --loops 1 --heap-mib 256 --base-port " + ClusterSpec.freeBasePort());
+    cluster.run("up " + shape + " --loops 1 --heap-mib 256 --base-port " + ClusterSpec.freeBasePort());
     load.begin(cluster.java(REGION)).callers(List.of(cluster.java(REGION)), 300);
   }
 
+  /** Returns once the shards that stay in group 0 are all that it has. */
   private void grow() {
-    addNodes();
-    awaitGroups(Integer.highestOneBit(NODES / 3));
-    awaitLogged("shards have moved out of shards-" + (Integer.highestOneBit(NODES / 3) / 2 - 1));
-  }
-
-  private void addNodes() {
-    Patience.together(keys("node", NODES - 3), _ -> cluster.local().growth().addNode(REGION));
-  }
-
-  private void drain(List<String> nodes) {
-    Patience.together(nodes, node -> cluster.run("region drain-node " + node));
+    while (names().size() < NODES) {
+      Patience.together(
+          keys("node", Math.min(AT_ONCE, NODES - names().size())),
+          _ -> cluster.local().growth().addNode(REGION));
+    }
+    awaitGroups();
+    until(
+        "the shards to move",
+        () ->
+            names().stream()
+                .flatMap(it -> MOVED.matcher(cluster.logOf(it)).results())
+                .mapToInt(it -> Integer.parseInt(it.group(1)))
+                .sum(),
+        moved -> moved >= Limits.SHARDS - Limits.SHARDS / GROUPS);
   }
 
   private List<String> names() {
     return cluster.local().nodes(REGION).stream().map(LocalNode::name).toList();
   }
 
-  private void awaitGroups(int count) {
+  private void awaitGroups() {
     until(
-        count + " groups",
+        GROUPS + " groups",
         () -> cluster.attempt("status --json").output().replaceAll("\\s", ""),
-        it -> it.matches(".*\"storeGroups\":\\{[^}]*\"" + REGION + "\":" + count + "[,}].*"));
-  }
-
-  private void awaitLogged(String text) {
-    until(
-        "a node to log " + text,
-        () -> cluster.local().nodes(REGION).stream().anyMatch(it -> logOf(it).contains(text)),
-        it -> it);
-  }
-
-  private static String logOf(LocalNode node) {
-    try {
-      return Files.readString(node.log(), StandardCharsets.ISO_8859_1);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+        it -> it.matches(".*\"storeGroups\":\\{[^}]*\"" + REGION + "\":" + GROUPS + "[,}].*"));
   }
 
   private void report(String when) {
