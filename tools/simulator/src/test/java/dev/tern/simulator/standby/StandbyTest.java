@@ -11,6 +11,7 @@ import dev.tern.core.caller.CallerSettings;
 import dev.tern.core.directory.Standby;
 import dev.tern.core.directory.Standby.Phase;
 import dev.tern.core.port.Address;
+import dev.tern.core.store.DiskRoom;
 import dev.tern.core.store.Store;
 import dev.tern.recovery.RegionFence;
 import dev.tern.recovery.Standbys;
@@ -35,7 +36,6 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a standby costs a region, and what becomes of it when either goes away. */
 class StandbyTest {
@@ -46,18 +46,18 @@ class StandbyTest {
   private int lastTag;
 
   @ParameterizedTest
-  @ValueSource(strings = {"lost", "cut off", "slow"})
+  @ValueSource(strings = {"lost", "cut off", "slow", "full"})
   void aStandbyThatIsAwayStopsNoCallAndSoonNoLetter(String fault) {
     found(3);
-    world.runForMs(6000); // Until then it may still be feeding its spare, and need not turn to it.
+    world.runForMs(6000);
     assertServedWithStandby(fault);
   }
 
-  @Test
-  @ExpectedToFail("R9102")
-  void norDoesOneThatGoesJustAfterTheStart() {
+  @ParameterizedTest
+  @ValueSource(strings = {"lost", "cut off", "slow", "full"})
+  void norDoesOneThatGoesJustAfterTheStart(String fault) {
     found(3);
-    assertServedWithStandby("lost");
+    assertServedWithStandby(fault);
   }
 
   private void assertServedWithStandby(String fault) {
@@ -65,6 +65,7 @@ class StandbyTest {
     switch (fault) {
       case "lost" -> standby.destroy();
       case "cut off" -> links.add(StandbyCluster.cutOff(standby.name()));
+      case "full" -> standby.store().leaveRoom(DiskRoom.SHORT);
       default -> standby.store().slowDown(1200);
     }
 
