@@ -1,5 +1,7 @@
 package dev.tern.simulator.store;
 
+import dev.tern.core.store.DiskRoom;
+
 import dev.tern.core.directory.Directory;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Address;
@@ -55,13 +57,13 @@ final class SimStandbyLoop implements GuestDesk {
   @Override
   public void log(GuestId guest, int group, long id, byte[] entry, Answer answer) {
     Answer renaming =
-        (reply, others) ->
+        (reply, others, room) ->
             answer.give(
                 reply,
-                others.stream().map(it -> new Address(site, it.host(), it.port(), 0)).toList());
+                others.stream().map(it -> new Address(site, it.host(), it.port(), 0)).toList(), room);
     if (!node.logShipped(group, id, entry, renaming)) {
       answer.give(
-          ReplicaReply.refusal(id, ReplicaReply.Verdict.ELSEWHERE, "it has no store"), List.of());
+          ReplicaReply.refusal(id, ReplicaReply.Verdict.ELSEWHERE, "it has no store"), List.of(), DiskRoom.AMPLE);
     }
   }
 
