@@ -27,9 +27,18 @@ public final class GuestRoom {
 
   private static final long MEASURE_EVERY_NANOS = 1_000_000_000;
 
+  /** The files are added up only so often, or once the free room has changed by one such part. */
+  private static final int MEASURES_A_WALK = 30;
+
+  private static final int CHANGE_PARTS = 32;
+
   private final Path store;
   private final Path guests;
   private long measureAtNanos = System.nanoTime();
+  private int measuresToWalk;
+  private long freeAtWalkBytes;
+  private long ownFileBytes;
+  private long guestFileBytes;
   private volatile long lackingBytes;
   private volatile boolean tight;
 
@@ -48,10 +57,15 @@ public final class GuestRoom {
   public boolean isShort() {
     if (System.nanoTime() - measureAtNanos >= 0) {
       measureAtNanos = System.nanoTime() + MEASURE_EVERY_NANOS;
-      note(
-          NodeRoom.bytesIn(store.toFile()),
-          NodeRoom.bytesIn(guests.toFile()),
-          DurableFolders.usableBytes(store));
+      long freeBytes = DurableFolders.usableBytes(store);
+      if (--measuresToWalk <= 0
+          || Math.abs(freeBytes - freeAtWalkBytes) > freeBytes / CHANGE_PARTS) {
+        measuresToWalk = MEASURES_A_WALK;
+        freeAtWalkBytes = freeBytes;
+        ownFileBytes = NodeRoom.bytesIn(store.toFile());
+        guestFileBytes = NodeRoom.bytesIn(guests.toFile());
+      }
+      note(ownFileBytes, guestFileBytes, freeBytes);
     }
     return lackingBytes > 0;
   }

@@ -8,6 +8,7 @@ import static dev.tern.cli.acceptance.Patience.until;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.local.ClusterSpec;
+import dev.tern.lanternfall.probe.SingleLogRef;
 import dev.tern.local.LocalNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -62,11 +63,12 @@ class GrowthIT {
     List<String> marked = keys("marked", 30);
     Patience.together(marked, key -> until("a marked append", () -> mark(key), Reply::served));
     for (String key : keys("erased", 4)) {
-      until("an append", () -> first().append(key, "a-secret"), Reply::served);
+      // With no key, so that no result has to expire first.
+Patience.insist(() -> SingleLogRef.of(cluster.client(REGION), key).append("a-secret"));
     }
     grow();
     cluster.run("backup --to " + backup);
-    keys("erased", 4).forEach(it -> cluster.run("erase SingleLog/" + it + " --wait 600 --without-backups"));
+    keys("erased", 4).forEach(it -> cluster.run("erase SingleLog/" + it + " --wait 90 --without-backups"));
     assertThat(cluster.filesWith("a-secret")).isEmpty();
     load.assertLinearizable(cluster.java(REGION));
 
