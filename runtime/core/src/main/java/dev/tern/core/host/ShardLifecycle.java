@@ -176,7 +176,7 @@ final class ShardLifecycle {
     fencing = true;
     long used = assignment;
     context
-        .store()
+        .marks()
         .fence(
             number,
             used,

@@ -25,10 +25,11 @@ final class ShardTables {
     long epoch;
     long sequence;
 
-    /** Whether a cold start has ended the epoch. */
-    boolean ended;
-
     int group;
+
+    boolean ended() {
+      return sequence >= Store.ENDED;
+    }
   }
 
   private final Table[] tables = new Table[Store.SYSTEM_SHARD + 1];
@@ -69,7 +70,6 @@ final class ShardTables {
     to.assignment = from.assignment;
     to.epoch = from.epoch;
     to.sequence = from.sequence;
-    to.ended = from.ended;
     to.group = from.group;
     tables[shard] = to;
   }
@@ -88,7 +88,6 @@ final class ShardTables {
     table.group = group;
     out.writeVarLong(shard).writeLong(table.assignment).writeVarLong(table.epoch);
     return out.writeVarLong(table.sequence)
-        .writeBoolean(table.ended)
         .writeList(entries(shard), Store.Entry::write);
   }
 
@@ -100,7 +99,6 @@ final class ShardTables {
     table.assignment = in.readLong();
     table.epoch = in.readVarLong();
     table.sequence = in.readVarLong();
-    table.ended = in.readBoolean();
     in.readList(Store.Entry::read).forEach(it -> table.entries.put(it.key(), it.value()));
     table.undo.startAt(table.epoch, table.sequence);
     tables[shard] = groupOf(shard) <= group ? table : tables[shard];
@@ -133,7 +131,15 @@ final class ShardTables {
   }
 
   void endEpochs(int group) {
-    shardsOf(group).forEach(shard -> tables[shard].ended = true);
+    shardsOf(group).forEach(shard -> tables[shard].sequence |= Store.ENDED);
+  }
+
+  /** Where a cold start has left a shard's last epoch, if it has, and the assignment may fence. */
+  Store.@Nullable Mark end(int shard, long assignment) {
+    Table table = tables[shard];
+    return table.ended() && table.epoch > 0 && assignment >= table.assignment
+        ? new Store.Mark(shard, table.epoch, table.sequence)
+        : null;
   }
 
   long fence(int shard, long assignment, long above) {
@@ -143,7 +149,7 @@ final class ShardTables {
     }
     table.assignment = assignment;
     table.sequence = 0;
-    table.ended = false;
+
     table.epoch = Math.max(table.epoch, above) + 1;
     return table.epoch;
   }
@@ -229,7 +235,9 @@ final class ShardTables {
       Store.Mark mark, byte[] from, byte[] to, boolean stale) {
     Table table = tables[mark.shard()];
     boolean current =
-        table.epoch == mark.epoch() && !table.ended && table.sequence >= mark.sequence();
+        table.epoch == mark.epoch()
+            && (!table.ended() || table.sequence == mark.sequence())
+            && table.sequence >= mark.sequence();
     byte[] end = Arrays.compareUnsigned(from, to) < 0 ? to : from;
     NavigableMap<byte[], byte[]> latest = table.entries.subMap(from, true, end, false);
     if (stale && (current || table.epoch > mark.epoch()) && table.undo.reaches(mark)) {
@@ -262,7 +270,7 @@ final class ShardTables {
         throw new IllegalArgumentException("a check of shard " + shard + " carries writes");
       }
       table = tables[shard];
-      if (epoch != table.epoch || table.ended) {
+      if (epoch != table.epoch || (table.ended() && sequence < Store.ENDED)) {
         stale.add(shard);
         return false;
       }

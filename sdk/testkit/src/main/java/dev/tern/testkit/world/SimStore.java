@@ -1,5 +1,6 @@
 package dev.tern.testkit.world;
 
+import dev.tern.api.spi.Input;
 import dev.tern.core.Limits;
 import dev.tern.core.directory.Standby;
 import dev.tern.core.port.Address;
@@ -386,6 +387,36 @@ public final class SimStore {
     }
 
     @Override
+    public boolean takesLateBatches() {
+      return !database;
+    }
+
+    @Override
+    public void fenceUnlessEnded(
+        int shard, long assignment, Consumer<Mark> ended, Consumer<Result<Fence>> done) {
+      Mark[] end = {null};
+      this.<Fence>log(
+          () -> "fence shard " + shard + " on " + assignment,
+          append -> {
+            routes[shard] = tables.groupOf(shard);
+            end[0] = tables.end(shard, assignment);
+            if (end[0] != null) {
+              append.to(routes[shard], LogVector.NONE, () -> SimLogEntry.of(Commit.empty()));
+              return new Result.Ok<>(new Fence(DECLINED, NO_COLD_START));
+            }
+            append.to(routes[shard], LogVector.NONE, () -> SimLogEntry.ofFence(shard, assignment, 0));
+            return grant(shard, assignment, 0);
+          },
+          result -> {
+            if (result instanceof Result.Ok && end[0] != null) {
+              ended.accept(end[0]);
+            } else {
+              done.accept(result);
+            }
+          });
+    }
+
+    @Override
     public void fenceAbove(int shard, long epoch, Consumer<Result<Fence>> done) {
       fence(shard, 0, epoch, done);
     }
@@ -418,6 +449,9 @@ public final class SimStore {
                   sent,
                   (to, part) -> {
                     append.to(to, needs, () -> SimLogEntry.of(part));
+                    if (isLate(part)) {
+                      world.count("store: a witness's batch came late");
+                    }
                     return tables.commit(to, part);
                   }),
           done);
@@ -440,6 +474,16 @@ public final class SimStore {
         }
       }
       return failure != null ? failure : new Result.Ok<>(stale.build().toArray());
+    }
+
+    private static boolean isLate(Commit commit) {
+      Input first = new Input(commit.bytes());
+      if (first.remaining() == 0) {
+        return false;
+      }
+      first.readVarInt();
+      first.readVarLong();
+      return first.readVarLong() > ENDED;
     }
 
     private <T> void log(

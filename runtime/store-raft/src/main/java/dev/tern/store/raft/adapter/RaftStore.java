@@ -56,6 +56,11 @@ public final class RaftStore implements Store {
   }
 
   @Override
+  public boolean takesLateBatches() {
+    return true;
+  }
+
+  @Override
   public boolean hasReplicaOn(int group, Address host) {
     if (group >= groups()) {
       routes.client(group).refresh(); // No configuration names its members.
@@ -86,6 +91,22 @@ public final class RaftStore implements Store {
         (group, answer) -> fencesOf(group).add(fence, RegionRequests::readFence, answer),
         0,
         done);
+  }
+
+  @Override
+  public void fenceUnlessEnded(
+      int shard, long assignment, Consumer<Mark> ended, Consumer<Result<Fence>> done) {
+    fence(
+        shard,
+        assignment + RegionRequests.UNLESS_ENDED,
+        result -> {
+          if (result instanceof Result.Ok<Fence>(Fence(long epoch, long sequence))
+              && epoch > RegionRequests.UNLESS_ENDED) {
+            ended.accept(new Mark(shard, epoch - RegionRequests.UNLESS_ENDED, sequence));
+          } else {
+            done.accept(result);
+          }
+        });
   }
 
   @Override

@@ -122,7 +122,7 @@ record MoveRules(RegionRules rules, Tables tables, Tables.Writer writer) {
   /** A target that has started cold may have served the shard, so that counts as the shard's. */
   private void unseal(ShardCustody custody, long targetColdStart) {
     boolean warm = targetColdStart == custody.peerColdStart;
-    writer.reset(custody.shard(), warm ? custody.sealed : custody.sealed.ended());
+    writer.reset(custody.shard(), warm ? custody.sealed : custody.sealed.endedButForLateBatches());
     custody.shownColdStart = warm ? custody.shownColdStart : targetColdStart;
   }
 

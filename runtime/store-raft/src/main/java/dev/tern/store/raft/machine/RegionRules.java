@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /**
  * Fenced shards: the {@link Store} port, as one of a region's groups carries it out.
@@ -109,7 +110,7 @@ public record RegionRules(int group, int groups) implements GroupRules {
     if (kind == Kind.COLD_START) {
       VectorRow.read(this, tables).afterColdStart(index, id).write(tables, writer);
     }
-    return endEpochs(id, tables, writer).toBytes();
+    return endEpochs(kind, id, tables, writer).toBytes();
   }
 
   /** All that an entry does in a standby too. It has been read as far as its needs. */
@@ -120,7 +121,7 @@ public record RegionRules(int group, int groups) implements GroupRules {
       case FENCES -> fence(entry, leastEpoch(term), tables, writer);
       case FENCES_ABOVE ->
           fence(entry, Math.max(leastEpoch(term), entry.readVarLong() + 1), tables, writer);
-      case COLD_START, OLD_COLD_START -> endEpochs(entry.readLong(), tables, writer);
+      case COLD_START, OLD_COLD_START -> endEpochs(kind, entry.readLong(), tables, writer);
       case MOVE ->
           new MoveRules(this, tables, writer).apply(MoveStep.read(entry), leastEpoch(term));
       case STANDBY, FILL, GROUPS, ADOPT ->
@@ -129,13 +130,16 @@ public record RegionRules(int group, int groups) implements GroupRules {
   }
 
   /** Their hosts may know more than the store, so each must open its shards anew. */
-  private Output endEpochs(long coldStart, Tables tables, Tables.Writer writer) throws IOException {
+  private Output endEpochs(Kind kind, long coldStart, Tables tables, Tables.Writer writer) throws IOException {
+    // An older release may have applied its kind on another replica, and all must agree.
+    UnaryOperator<ShardState> end =
+        kind == Kind.COLD_START ? ShardState::endedButForLateBatches : ShardState::ended;
     for (int shard = 0; shard <= Store.SYSTEM_SHARD; shard++) {
       if (tables.state(shard).epoch() > 0) {
-        writer.fence(shard, tables.state(shard).ended());
+        writer.fence(shard, end.apply(tables.state(shard)));
       }
     }
-    new MoveRules(this, tables, writer).startCold(ShardState::ended);
+    new MoveRules(this, tables, writer).startCold(end);
     ColdStartRow.write(coldStart, tables, writer);
     return new Output(0);
   }
@@ -161,13 +165,18 @@ public record RegionRules(int group, int groups) implements GroupRules {
     Output epochs = new Output();
     while (fences.remaining() > 0) {
       int shard = fences.readVarInt();
-      long assignment = fences.readVarLong();
+      long asked = fences.readVarLong();
+      long assignment = asked & ~RegionRequests.UNLESS_ENDED;
       ShardState state = tables.state(shard);
       long coldStart = ShardCustody.of(shard, this, tables).coldStartUnder(ofGroup);
       if (!serves(shard, state)) {
         epochs.writeVarLong(RegionRequests.REDIRECTED).writeLong(whereIs(shard, state));
       } else if (assignment < state.assignment()) {
         epochs.writeVarLong(Store.DECLINED).writeLong(coldStart);
+      } else if (asked != assignment && state.takesLateBatches()) {
+        epochs
+            .writeVarLong(state.epoch() + RegionRequests.UNLESS_ENDED)
+            .writeLong(state.sequence());
       } else {
         ShardState fenced = state.fenced(assignment, leastEpoch);
         writer.fence(shard, fenced);
@@ -251,7 +260,10 @@ public record RegionRules(int group, int groups) implements GroupRules {
     if (!serves(mark.shard(), state)) {
       return whereIs(mark.shard(), state) < group ? Standing.BEHIND : Standing.SUPERSEDED;
     }
-    if (state.epoch() > mark.epoch() || (state.epoch() == mark.epoch() && state.hasEnded())) {
+    if (state.epoch() > mark.epoch()
+        || (state.epoch() == mark.epoch()
+            && state.hasEnded()
+            && state.sequence() > mark.sequence())) {
       return Standing.SUPERSEDED;
     }
     boolean reached = state.epoch() == mark.epoch() && state.sequence() >= mark.sequence();
@@ -349,7 +361,8 @@ public record RegionRules(int group, int groups) implements GroupRules {
         redirects.add(new Redirect(shard, whereIs(shard, state)));
         return false;
       }
-      if (!current(epoch, leastEpoch, state)) {
+      boolean late = sequence > Store.ENDED && epoch == state.epoch() && state.takesLateBatches();
+      if (!late && !current(epoch, leastEpoch, state)) {
         stale.add(shard);
         return false;
       }
