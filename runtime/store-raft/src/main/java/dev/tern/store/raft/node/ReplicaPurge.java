@@ -72,7 +72,7 @@ public final class ReplicaPurge {
     for (int group : holdings.stored()) {
       if (concerned.test(group)) {
         PurgeProgress step = advance(group, shard, mark);
-        if (!step.left().isEmpty() && !mirror && mark != NO_MARK) {
+        if (!mirror && mark != NO_MARK) {
           logMark(group, shard, mark);
         }
         all = all.and(step);
@@ -96,7 +96,7 @@ public final class ReplicaPurge {
         .reduce(PurgeProgress.NO_REPLICA, PurgeProgress::and);
   }
 
-  /** The erasure's own writes go to another group, and this log too goes only as it grows. */
+  /** The erasure writes to another group, and a follower's log goes only as it grows. */
   private void logMark(int group, int shard, long mark) {
     if (holdings.get(group) instanceof LocalReplica held
         && held.replica().leads()
