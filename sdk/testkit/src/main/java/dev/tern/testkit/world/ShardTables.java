@@ -87,8 +87,7 @@ final class ShardTables {
     Table table = tables[shard];
     table.group = group;
     out.writeVarLong(shard).writeLong(table.assignment).writeVarLong(table.epoch);
-    return out.writeVarLong(table.sequence)
-        .writeList(entries(shard), Store.Entry::write);
+    return out.writeVarLong(table.sequence).writeList(entries(shard), Store.Entry::write);
   }
 
   /** Reads what {@link #move} wrote. A standby's groups apply their logs at their own pace. */

@@ -9,8 +9,8 @@ import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.standby.Shipper;
 import dev.tern.core.store.Commit;
 import dev.tern.core.store.Cuts;
-import dev.tern.core.store.GroupLayout;
 import dev.tern.core.store.DiskRoom;
+import dev.tern.core.store.GroupLayout;
 import dev.tern.core.store.LogVector;
 import dev.tern.core.store.Shipping;
 import dev.tern.core.store.ShippingProgress;
@@ -404,7 +404,8 @@ public final class SimStore {
               append.to(routes[shard], LogVector.NONE, () -> SimLogEntry.of(Commit.empty()));
               return new Result.Ok<>(new Fence(DECLINED, NO_COLD_START));
             }
-            append.to(routes[shard], LogVector.NONE, () -> SimLogEntry.ofFence(shard, assignment, 0));
+            append.to(
+                routes[shard], LogVector.NONE, () -> SimLogEntry.ofFence(shard, assignment, 0));
             return grant(shard, assignment, 0);
           },
           result -> {

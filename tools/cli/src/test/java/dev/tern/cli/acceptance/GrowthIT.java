@@ -1,22 +1,17 @@
 package dev.tern.cli.acceptance;
 
-import dev.tern.core.Limits;
-import java.nio.file.Path;
-
 import static dev.tern.cli.acceptance.Patience.keys;
 import static dev.tern.cli.acceptance.Patience.until;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tern.local.ClusterSpec;
+import dev.tern.core.Limits;
 import dev.tern.lanternfall.probe.SingleLogRef;
+import dev.tern.local.ClusterSpec;
 import dev.tern.local.LocalNode;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.Pattern;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -64,18 +59,20 @@ class GrowthIT {
     Patience.together(marked, key -> until("a marked append", () -> mark(key), Reply::served));
     for (String key : keys("erased", 4)) {
       // With no key, so that no result has to expire first.
-Patience.insist(() -> SingleLogRef.of(cluster.client(REGION), key).append("a-secret"));
+      Patience.insist(() -> SingleLogRef.of(cluster.client(REGION), key).append("a-secret"));
     }
     grow();
     cluster.run("backup --to " + backup);
-    keys("erased", 4).forEach(it -> cluster.run("erase SingleLog/" + it + " --wait 90 --without-backups"));
+    keys("erased", 4)
+        .forEach(it -> cluster.run("erase SingleLog/" + it + " --wait 90 --without-backups"));
     assertThat(cluster.filesWith("a-secret")).isEmpty();
     load.assertLinearizable(cluster.java(REGION));
 
     cluster.run("promote " + REGION);
     awaitGroups();
     for (String key : marked) {
-      assertThat(until("a read", () -> first().entries(key), Reply::served).entries()).containsOnly(key);
+      assertThat(until("a read", () -> first().entries(key), Reply::served).entries())
+          .containsOnly(key);
     }
   }
 
@@ -88,7 +85,8 @@ Patience.insist(() -> SingleLogRef.of(cluster.client(REGION), key).append("a-sec
   }
 
   private void up(String shape) {
-    cluster.run("up " + shape + " --loops 1 --heap-mib 256 --base-port " + ClusterSpec.freeBasePort());
+    cluster.run(
+        "up " + shape + " --loops 1 --heap-mib 256 --base-port " + ClusterSpec.freeBasePort());
     load.begin(cluster.java(REGION)).callers(List.of(cluster.java(REGION)), 300);
   }
 

@@ -1,13 +1,12 @@
 package dev.tern.simulator.store;
 
-import dev.tern.core.store.DiskRoom;
-
 import dev.tern.core.directory.Directory;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Network;
 import dev.tern.core.port.Result;
+import dev.tern.core.store.DiskRoom;
 import dev.tern.store.raft.StoreNode;
 import dev.tern.store.raft.standby.GuestDesk;
 import dev.tern.store.raft.standby.StandbyAgent;
@@ -60,10 +59,13 @@ final class SimStandbyLoop implements GuestDesk {
         (reply, others, room) ->
             answer.give(
                 reply,
-                others.stream().map(it -> new Address(site, it.host(), it.port(), 0)).toList(), room);
+                others.stream().map(it -> new Address(site, it.host(), it.port(), 0)).toList(),
+                room);
     if (!node.logShipped(group, id, entry, renaming)) {
       answer.give(
-          ReplicaReply.refusal(id, ReplicaReply.Verdict.ELSEWHERE, "it has no store"), List.of(), DiskRoom.AMPLE);
+          ReplicaReply.refusal(id, ReplicaReply.Verdict.ELSEWHERE, "it has no store"),
+          List.of(),
+          DiskRoom.AMPLE);
     }
   }
 

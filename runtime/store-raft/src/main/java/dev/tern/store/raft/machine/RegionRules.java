@@ -130,7 +130,8 @@ public record RegionRules(int group, int groups) implements GroupRules {
   }
 
   /** Their hosts may know more than the store, so each must open its shards anew. */
-  private Output endEpochs(Kind kind, long coldStart, Tables tables, Tables.Writer writer) throws IOException {
+  private Output endEpochs(Kind kind, long coldStart, Tables tables, Tables.Writer writer)
+      throws IOException {
     // An older release may have applied its kind on another replica, and all must agree.
     UnaryOperator<ShardState> end =
         kind == Kind.COLD_START ? ShardState::endedButForLateBatches : ShardState::ended;
