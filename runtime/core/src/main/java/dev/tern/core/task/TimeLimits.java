@@ -1,5 +1,6 @@
 package dev.tern.core.task;
 
+import dev.tern.api.spi.Answer;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.task.TaskCall.State;
 import java.util.ArrayList;
@@ -29,6 +30,8 @@ final class TimeLimits {
     void retry(TaskCall call);
 
     void timedOut(TaskCall call);
+
+    void answered(TaskCall call, Answer answer);
   }
 
   private final Shard shard;
@@ -66,6 +69,19 @@ final class TimeLimits {
       call.askedMs += Math.max(0, Math.min(call.limitMs, LAST_TRY_MS) - leftMs(call));
     }
     watch(call);
+  }
+
+  /** Answers a sleep once the region's clock has come to its end. */
+  void wake(TaskCall sleep) {
+    Runnable look =
+        () -> {
+          if (wallMs() < sleep.wakeMs) {
+            wake(sleep);
+          } else {
+            run.answered(sleep, TaskClock.answerAt(wallMs()));
+          }
+        };
+    when(sleep, nowMs(), Math.clamp(sleep.wakeMs - wallMs(), 0, LONGEST_TIMER_MS), look);
   }
 
   boolean isOverdue(TaskCall call) {
@@ -121,6 +137,10 @@ final class TimeLimits {
 
   private long leftMs(TaskCall call) {
     return call.limitMs - (nowMs() - call.askedMs);
+  }
+
+  private long wallMs() {
+    return shard.host().regionClock().nowMs();
   }
 
   private long nowMs() {
