@@ -63,6 +63,7 @@ public final class SimStore {
   private ShardTables tables;
   private final int groups;
   private final int siteTerm;
+  private @Nullable SimGuestStore promotedFrom;
   private final SimCuts cuts;
   private final List<SimGroupLog> logs = new ArrayList<>();
   private GroupLayout layout;
@@ -103,6 +104,7 @@ public final class SimStore {
     store.found(plan.allGroups());
     store.open(plan.allGroups());
     store.tables = guest.tables;
+    store.promotedFrom = guest;
     return store;
   }
 
@@ -123,6 +125,9 @@ public final class SimStore {
   /** Adds empty groups, until it has so many. */
   public void found(int count) {
     while (logs.size() < count) {
+      if (promotedFrom != null) {
+        promotedFrom.group(logs.size()).adopt();
+      }
       logs.add(new SimGroupLog(world, this, logs.size()));
       logs.getLast().coldStart(coldStarts);
       cuts.addGroup();

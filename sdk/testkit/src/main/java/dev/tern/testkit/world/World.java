@@ -18,6 +18,9 @@ public final class World {
   /** In the world of a seed that has this bit, the regions' stores add groups. */
   public static final long GROWING = 1L << 40;
 
+  /** A backup begins again whenever groups are listed, and does so only a few times. */
+  private static final int GROWTH_GAP_MS = 5000;
+
   /** More turns than this at one instant mean that some task resubmits itself for ever. */
   private static final int MAX_TURNS_AT_ONCE = 5_000_000;
 
@@ -53,6 +56,7 @@ public final class World {
   private final SplittableRandom ids;
   private final Map<String, Long> counters = new TreeMap<>();
   private final boolean growing;
+  private long nextGrowthMs;
   private @Nullable Consumer<String> trace;
   private long nanos;
   private long scheduled;
@@ -68,6 +72,17 @@ public final class World {
 
   public boolean storesGrow() {
     return growing;
+  }
+
+  /** Whether a store may double its groups now. If so, no other may for a while. */
+  public boolean takeTurnToGrow() {
+    boolean free = millis() >= nextGrowthMs;
+    nextGrowthMs = free ? millis() + GROWTH_GAP_MS : nextGrowthMs;
+    return free;
+  }
+
+  public void stopGrowth() {
+    nextGrowthMs = Long.MAX_VALUE;
   }
 
   public long nanos() {

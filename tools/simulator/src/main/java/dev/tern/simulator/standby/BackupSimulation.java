@@ -80,6 +80,8 @@ public final class BackupSimulation {
     BackupFolder base = world.chance(0.2) ? backUpUntilWhole(null, () -> {}).folder() : null;
     Taken taken = backUpUntilWhole(base, this::disturb);
     world.runForMs(Math.max(0, calmAtMs - world.millis()));
+    // A new group passes the last cut too, and keeps that view for one lease.
+    world.stopGrowth();
     sites.await(
         () -> sites.sites().stream().allMatch(it -> it.store().pinnedViews() == 0),
         "every view to be given up");
