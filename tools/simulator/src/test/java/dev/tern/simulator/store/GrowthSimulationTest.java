@@ -9,7 +9,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 final class GrowthSimulationTest {
   @ParameterizedTest
-  @ValueSource(longs = {2, 4, 9})
+  @ValueSource(longs = {2, 4, 11})
   void aStoreAddsGroupsThroughFaults(long seed) {
     SeedReport report = SeedKind.GROWTH.run(seed, null);
     assertThat(report.failure()).as("./tern sim --kind growth --seed " + seed).isNull();
