@@ -1,0 +1,51 @@
+# Store groups grow with the region
+
+A region's number of groups was fixed at its founding. With the default of one, a fourth node stored nothing, and every commit of 24 nodes went through one leader.
+Founding with 64 cost an idle node of three 393 threads and 16% of a core. So groups are added, and shards move to them.
+
+## Options
+
+An earlier design added and retired groups. It failed 2 of 240 seeds, one by forking a shard, and was not landed. The others were given up on paper.
+
+| question | chosen | given up, and why |
+| --- | --- | --- |
+| Do groups go again? | No. They double, up to 16. | Retiring them. Each number then has five stages, which a standby, a cut and an old disk must all agree on. Sixteen groups on three nodes cost only smaller batches. |
+| Which way do shards move? | Only to a higher group. So a search ends, and of two copies the higher is the later. | Even runs for any count. They move nearly every shard at each change. |
+| Who says where a shard is? | The logs of its groups. One that has let it go redirects. | A table in group 0. It puts a third group into every pause, and can disagree with the other two after old disks or a promotion. |
+| Does a move end the epoch? | No. The epoch, its sequence and its cold start's id go with the shard. | Ending it. Every moved shard would drop its actors, lose tentative updates in flight, and ask the other regions for its marks. |
+| How is a shard copied? | Live, with the source noting in memory which keys are written. | Sealing first pauses for as long as the copy takes. |
+| How many nodes for a group? | Three, in `GroupCountPlanner.groupsFor`. | One. Each host could then commit to a leader on its own node, at three times the syncs. |
+
+## A move
+
+Each step is a log entry that names the attempt, and does nothing out of turn (`MoveRules`). The source's leader sends them.
+
+| step | in | the shard is then |
+| --- | --- | --- |
+| `Leave` | source | served, with a note of the target |
+| `Expect`, `Copy`... | target | arriving, in numbered pages |
+| `Seal` | source | whole, and not served |
+| `Copy`..., `Take` | target | served there |
+| `Release`, `Discard`... | source | deleted, but for a state that points to the target |
+
+After any failure the source's leader, whoever that is by then, logs `Refuse` in the target. If that had taken the shard it releases, and if not it resumes.
+
+## Why it is safe
+
+- **One server.** `Take` follows `Seal`, and `Resume` follows a `Refuse` that came before any `Take`. The target's log orders those two.
+- **Nothing is lost.** Keys are noted from before the first page, and the last pass begins after the seal is applied. `Take` needs every page. `Release` needs `Take`.
+- **A group that goes back whole** has a cold start. In the target that spoils the attempt. In either, it ends a sealed shard's epoch and changes the id that fences show, so the shard asks its witnesses.
+  A source that goes back to before a move believes that it holds the shard. That is the fault of any old store, and only witnesses can find it.
+- **Witnesses** are chosen by a shard's founding group, so a move does not change them. One commit that is in flight during a move may be witnessed by a node that also stores the new group.
+- **Founding.** Group 0 logs the founders of each new group, once.
+- **A promotion.** Each step bears the vector of the one before as its needs, so a cut is a prefix of the move. A group opens only once the topology lists it, so the cut has every group with a shard.
+  The promoted store adopts each further group before it lists it, since the old site may still be shipping a namesake.
+- **A backup** follows a shard from its founding group through the views of one cut. Group 0 says how many groups were open at the cut.
+- **An erasure** purges every group in which the shard could ever belong, since one that does not serve it still logs what it is sent.
+
+## Wrong guesses
+
+- The earlier design compared cold starts in a standby that was filled in mid-move. A fill does not copy that row, so the standby would never have taken the shard. The rules now go only by what a fill copies.
+- It purged only groups that had served the shard, and a standby's stopped disks could hold a shard in no group.
+- It kept one commit pipeline for each founding group, so a host of a grown region had one commit in flight, and one slow group held up all.
+- An erasure's mark was logged in an idle group only until its leader was clean. A follower's log goes only as it grows, so 7 of 500 seeds never finished.
