@@ -8,6 +8,7 @@ import dev.tern.core.Limits;
 import dev.tern.lanternfall.probe.SingleLogRef;
 import dev.tern.local.ClusterSpec;
 import dev.tern.local.LocalNode;
+import dev.tern.local.NodeState;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -68,12 +69,20 @@ class GrowthIT {
     assertThat(cluster.filesWith("a-secret")).isEmpty();
     load.assertLinearizable(cluster.java(REGION));
 
-    cluster.run("promote " + REGION);
+    until("a promotion", this::promoteOrRestart, it -> it.exitCode() == 0);
     awaitGroups();
     for (String key : marked) {
       assertThat(until("a read", () -> first().entries(key), Reply::served).entries())
           .containsOnly(key);
     }
+  }
+
+  /** A standby may be given up for a while, even just as its region is powered off. */
+  private TestCluster.Outcome promoteOrRestart() {
+    cluster.local().nodes(REGION).stream()
+        .filter(it -> it.state() != NodeState.RUNNING)
+        .forEach(it -> cluster.local().start(it.name()));
+    return cluster.attempt("promote " + REGION + " --accept-data-loss");
   }
 
   private HttpEntrance first() {
