@@ -24,6 +24,7 @@ public final class SimLinks {
   private long extraDelayNanos;
   private long carriedBytes;
   private long bytesAMs = Long.MAX_VALUE;
+  private long narrowUntilNanos;
 
   public SimLinks(World world) {
     this.world = world;
@@ -62,6 +63,13 @@ public final class SimLinks {
   /** Has each connection between regions carry no more than this. */
   public void narrowTo(long mostBytesAMs) {
     bytesAMs = mostBytesAMs;
+    narrowUntilNanos = Long.MAX_VALUE;
+  }
+
+  /** The same for a while, after which all that has queued arrives. */
+  public void narrowTo(long mostBytesAMs, long forMs) {
+    bytesAMs = mostBytesAMs;
+    narrowUntilNanos = world.nanos() + forMs * World.MS;
   }
 
   /** A running count of what has been sent between regions. */
@@ -69,10 +77,13 @@ public final class SimLinks {
     return carriedBytes;
   }
 
-  /** Counts a message, and returns how long it keeps those behind it waiting. */
-  long transferNanos(long distanceNanos, int bytes) {
-    carriedBytes += distanceNanos > LOCAL_NANOS ? bytes : 0;
-    return distanceNanos > LOCAL_NANOS ? bytes * World.MS / bytesAMs : 0;
+  /** Counts a message, and returns when it arrives if its first byte does at this time. */
+  long transfer(long distanceNanos, int bytes, long fromNanos) {
+    if (distanceNanos <= LOCAL_NANOS) {
+      return fromNanos;
+    }
+    carriedBytes += bytes;
+    return Math.max(fromNanos, Math.min(narrowUntilNanos, fromNanos + bytes * World.MS / bytesAMs));
   }
 
   public void add(Cut cut) {
