@@ -3,8 +3,8 @@ package dev.tern.core.host;
 import dev.tern.core.Limits;
 import dev.tern.core.shard.CommitPipeline;
 import dev.tern.core.shard.HostContext;
-import dev.tern.core.store.Store;
-import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -27,7 +27,7 @@ final class HostedShards {
   private final HostContext context;
   private final HostSettings settings;
   private final ShardLifecycle.Landlord landlord;
-  private final CommitPipeline[] lanes;
+  private final List<CommitPipeline> lanes = new ArrayList<>();
   private final FenceFailureLatch doubt;
   private final @Nullable ShardLifecycle[] slots = new ShardLifecycle[Limits.SHARDS];
 
@@ -44,12 +44,16 @@ final class HostedShards {
     this.settings = settings;
     this.landlord = landlord;
     this.doubt = new FenceFailureLatch(context);
-    this.lanes = new CommitPipeline[context.store().groups()];
-    Arrays.setAll(
-        lanes,
-        group ->
-            new CommitPipeline(
-                context, group, settings.commitIntervalNanos(), settings.longIntervalNanos()));
+    laneOf(context.store().groups() - 1);
+  }
+
+  private CommitPipeline laneOf(int group) {
+    while (lanes.size() <= group) {
+      lanes.add(
+          new CommitPipeline(
+              context, lanes.size(), settings.commitIntervalNanos(), settings.longIntervalNanos()));
+    }
+    return lanes.get(group);
   }
 
   ShardLifecycle at(int shard) {
@@ -57,11 +61,7 @@ final class HostedShards {
     if (slot == null) {
       slot =
           new ShardLifecycle(
-              context,
-              lanes[Store.groupOf(shard, lanes.length)],
-              shard,
-              landlord,
-              () -> knownReady[shard] = false);
+              context, this::laneOf, shard, landlord, () -> knownReady[shard] = false);
       slots[shard] = slot;
     }
     return slot;
@@ -97,14 +97,12 @@ final class HostedShards {
 
   boolean stalled() {
     long nowMs = context.loop().millis();
-    return doubt.raised()
-        || Arrays.stream(lanes).anyMatch(CommitPipeline::stalled)
-        || anyStalled(nowMs);
+    return doubt.raised() || lanes.stream().anyMatch(CommitPipeline::stalled) || anyStalled(nowMs);
   }
 
   /** How long the oldest commit in flight has taken so far. */
   long unansweredMs() {
-    return Arrays.stream(lanes).mapToLong(CommitPipeline::unansweredMs).max().orElse(0);
+    return lanes.stream().mapToLong(CommitPipeline::unansweredMs).max().orElse(0);
   }
 
   private boolean anyStalled(long nowMs) {

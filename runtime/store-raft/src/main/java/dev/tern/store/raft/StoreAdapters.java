@@ -12,6 +12,7 @@ import dev.tern.core.store.Store;
 import dev.tern.store.raft.adapter.GroupClient;
 import dev.tern.store.raft.adapter.RaftDirectory;
 import dev.tern.store.raft.adapter.RaftStore;
+import dev.tern.store.raft.adapter.ShardRoutes;
 import dev.tern.store.raft.config.StoreSettings;
 import dev.tern.store.raft.identity.StampedNetwork;
 import dev.tern.store.raft.identity.StoreIdentity;
@@ -24,19 +25,17 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One loop's way to the region's store and to the directory. Use it only on that loop. */
 public final class StoreAdapters {
-  private final List<GroupClient> groups;
+  private final ShardRoutes groups;
   private final GroupClient directoryGroup;
   private final RaftStore store;
   private final RaftDirectory directory;
 
-  private StoreAdapters(
-      Loop loop, List<GroupClient> groups, GroupClient directoryGroup, int siteTerm) {
+  private StoreAdapters(Loop loop, ShardRoutes groups, GroupClient directoryGroup, int siteTerm) {
     this.groups = groups;
     this.directoryGroup = directoryGroup;
     store = new RaftStore(loop, groups, siteTerm);
@@ -72,9 +71,7 @@ public final class StoreAdapters {
     StoreAdapters adapters =
         new StoreAdapters(
             loop,
-            IntStream.range(0, groups)
-                .mapToObj(group -> new GroupClient(loop, network, self, group, near))
-                .toList(),
+            new ShardRoutes(loop, network, self, near, groups),
             new GroupClient(loop, network, self, GroupView.DIRECTORY, all),
             siteTerm);
     network.listen(Protocol.STORE, (from, message) -> adapters.receive(message));
@@ -92,9 +89,9 @@ public final class StoreAdapters {
 
   /** Lets a region's first layout meet its replicas before any leader has named them. */
   public void presumeFounders(List<StoreSettings.Node> founders) {
-    List<List<Address>> members = InitialMembers.members(founders, groups.size());
+    List<List<Address>> members = InitialMembers.members(founders, store.groups());
     for (int group = 0; group < members.size(); group++) {
-      groups.get(group).presumeMembers(members.get(group));
+      groups.client(group).presumeMembers(members.get(group));
     }
   }
 
@@ -110,7 +107,7 @@ public final class StoreAdapters {
 
   /** The store nodes of this region that this loop has heard of. Nothing is sent. */
   public List<Address> knownNodes() {
-    return groups.stream().flatMap(it -> it.knownMembers().stream()).distinct().toList();
+    return groups.knownNodes();
   }
 
   /** The directory's members, from its leader. A region that leaves waits until none is its own. */
@@ -124,13 +121,13 @@ public final class StoreAdapters {
     }
     if (message.group() == GroupView.DIRECTORY) {
       directoryGroup.receive(message);
-    } else if (message.group() < groups.size()) {
-      groups.get(message.group()).receive(message);
+    } else {
+      groups.receive(message);
     }
   }
 
   private void disconnected(Address address) {
-    groups.forEach(group -> group.disconnected(address));
+    groups.disconnected(address);
     directoryGroup.disconnected(address);
   }
 }
