@@ -249,7 +249,7 @@ final class SocketSession {
     heartbeatId.ifPresent(socket::beatUnder);
     long heartbeatMs = Math.clamp(askedMs.orElse(0), LEAST_HEARTBEAT_MS, OpenSockets.LOOK_EVERY_MS);
     if (askedMs.isPresent()) {
-      pulse.breakSilences(heartbeatMs, () -> openCount() > 0, socket::writeHeartbeat);
+      pulse.breakSilences(heartbeatMs, () -> openCount() > 0);
     }
     if (door.actors().hasPresence()) {
       pulse.beginMarking();
@@ -357,7 +357,6 @@ final class SocketSession {
     }
     openCalls++;
     unanswered++;
-    pulse.owe();
     Topology topology = door.gateway().routes().topology();
     start.accept(
         answer -> {
@@ -365,7 +364,11 @@ final class SocketSession {
           door.budget().requests().release(heldBytes[0]);
           heldBytes[0] = 0;
           boolean verdictFollows = answer instanceof Answer.Tentative it && it.receipt() != null;
-          openCalls -= verdictFollows ? 0 : 1;
+          if (verdictFollows) {
+            pulse.owe();
+          } else {
+            openCalls--;
+          }
           if (isFirst) {
             reply.givenUp = reply.answered;
             first.accept(

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.IntConsumer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -30,18 +31,24 @@ import org.jspecify.annotations.Nullable;
 final class FileTables implements Tables {
   private static final String FILE = "rows.sst";
   private static final int ENTRIES_A_FOLD = 25;
-  private static final ShardState UNFENCED = new ShardState(0, 0, 0);
 
   private static final class Rows {
     final NavigableMap<byte[], byte[]> values = new TreeMap<>(Arrays::compareUnsigned);
-    ShardState state = UNFENCED;
+    ShardState state = ShardState.UNFENCED;
   }
 
   private final Path folder;
   private final Map<Integer, Rows> shards = new TreeMap<>();
+  private final IntConsumer onMoveStep;
   private long appliedIndex;
 
   FileTables(Path folder) throws IOException {
+    this(folder, _ -> {});
+  }
+
+  /** {@code onMoveStep} is told of a shard that begins to arrive, is sealed or is served again. */
+  FileTables(Path folder, IntConsumer onMoveStep) throws IOException {
+    this.onMoveStep = onMoveStep;
     this.folder = DurableFolders.create(folder);
     if (Files.exists(folder.resolve(FILE))) {
       try {
@@ -112,7 +119,7 @@ final class FileTables implements Tables {
 
   @Override
   public ShardState state(int shard) {
-    return shards.containsKey(shard) ? rows(shard).state : UNFENCED;
+    return shards.containsKey(shard) ? rows(shard).state : ShardState.UNFENCED;
   }
 
   @Override
@@ -201,6 +208,12 @@ final class FileTables implements Tables {
     @Override
     public void fence(int fenced, ShardState state) {
       rows(fenced).state = state;
+    }
+
+    @Override
+    public void reset(int moved, ShardState state) {
+      fence(moved, state);
+      onMoveStep.accept(moved);
     }
 
     @Override

@@ -4,6 +4,8 @@ import dev.tern.core.ActorId;
 import dev.tern.core.directory.Claim;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Address;
+import dev.tern.core.store.GroupLayout;
+import dev.tern.core.store.LogVector;
 import dev.tern.simulator.disk.SimDisk;
 import dev.tern.store.raft.config.StoreSettings;
 import dev.tern.store.raft.group.ReplicaHealth;
@@ -22,6 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -80,6 +83,18 @@ final class StoreCluster {
 
   /** Told when a machine appends a list of members, or has just fetched a snapshot. */
   Consumer<StoreMachine> onDelicateStep = _ -> {};
+
+  /** Told when a machine applies a step of a shard's move. */
+  BiConsumer<StoreMachine, Integer> onMoveStep = (_, _) -> {};
+
+  /** Whether its nodes are told the topology, and so ship their logs and add groups. */
+  boolean followsTopology;
+
+  /** Whether the clients are many times quicker than usual. */
+  boolean hurried;
+
+  /** All that the clients may have acted on. */
+  LogVector seen = LogVector.NONE;
 
   private final Map<String, Long> confirmedAskedNanos = new HashMap<>();
   private List<StoreSettings.Node> founders = List.of();
@@ -143,6 +158,9 @@ final class StoreCluster {
   }
 
   StoreSettings settingsOf(StoreMachine machine) {
+    if (machine.guestOf instanceof SimHolder holder) {
+      return holder.settingsOf(machine).withSnapshotLogBytes(shape.snapshotLogBytes());
+    }
     boolean own = !foreign.contains(machine);
     List<Address> firstDirectory =
         machine.directorySeeds.isEmpty()
@@ -211,9 +229,20 @@ final class StoreCluster {
   boolean isWhole(long sinceNanos) {
     return hasConfirmed(sinceNanos)
         && everyone().stream().allMatch(StoreMachine::isReady)
-        && IntStream.range(0, shape.groups())
+        && IntStream.range(0, groupsWithReplicas())
             .allMatch(group -> isWhole(group, machines, machines.size() < REPLICAS ? 1 : REPLICAS))
         && isWhole(GroupView.DIRECTORY, everyone(), everyone().size() < REPLICAS ? 1 : REPLICAS);
+  }
+
+  private int groupsWithReplicas() {
+    return IntStream.range(shape.groups(), GroupLayout.MOST_GROUPS)
+            .filter(
+                group ->
+                    machines.stream()
+                        .anyMatch(it -> it.health().containsKey(GroupView.nameOf(group))))
+            .max()
+            .orElse(shape.groups() - 1)
+        + 1;
   }
 
   /** Whether each shard and the directory have confirmed a write since a time. */

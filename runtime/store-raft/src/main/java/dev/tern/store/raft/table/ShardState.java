@@ -1,5 +1,8 @@
 package dev.tern.store.raft.table;
 
+import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Output;
+import dev.tern.core.store.GroupLayout;
 import dev.tern.core.store.Store;
 
 /**
@@ -10,7 +13,7 @@ import dev.tern.core.store.Store;
  *     {@link #hasEnded}
  */
 public record ShardState(long epoch, long assignment, long sequence) {
-  static final ShardState UNFENCED = new ShardState(0, 0, 0);
+  public static final ShardState UNFENCED = new ShardState(0, 0, 0);
 
   /** The sequence of an epoch that has ended for good, as all did up to disk format 7. */
   private static final long ENDED = Long.MAX_VALUE;
@@ -39,5 +42,27 @@ public record ShardState(long epoch, long assignment, long sequence) {
 
   public ShardState advanced() {
     return new ShardState(epoch, assignment, sequence + 1);
+  }
+
+  /** In a group that sends callers to another. Its epoch is never 0, so that it is saved. */
+  public ShardState awayIn(int group) {
+    return new ShardState(Math.max(1, epoch), Long.MAX_VALUE - group, ENDED);
+  }
+
+  public boolean isAway() {
+    return hasEnded() && assignment > Long.MAX_VALUE - GroupLayout.MOST_GROUPS;
+  }
+
+  /** Of one that {@link #isAway}. */
+  public int otherGroup() {
+    return (int) (Long.MAX_VALUE - assignment);
+  }
+
+  public static ShardState read(Input in) {
+    return new ShardState(in.readVarLong(), in.readVarLong(), in.readVarLong());
+  }
+
+  public Output write(Output out) {
+    return out.writeVarLong(epoch).writeVarLong(assignment).writeVarLong(sequence);
   }
 }

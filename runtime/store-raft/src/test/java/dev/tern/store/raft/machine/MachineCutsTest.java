@@ -63,7 +63,9 @@ class MachineCutsTest {
 
     Output answer = new Output();
     assertThat(scan(CUT, answer)).isEqualTo(Standing.ANSWERED);
-    assertThat(Cuts.Rows.read(new Input(answer.toBytes())).page().entries())
+    Input found = new Input(answer.toBytes());
+    assertThat(found.readBoolean()).isTrue();
+    assertThat(Cuts.Rows.read(found).page().entries())
         .map(it -> new Input(it.value()).readLong())
         .containsExactly(1L);
     assertThat(scan(CUT + 1, answer)).isEqualTo(Standing.BEHIND);
@@ -160,7 +162,7 @@ class MachineCutsTest {
   }
 
   private Standing scan(long cut, Output answer) throws IOException {
-    return machine.answer(new Input(CutEntries.scan(cut, SHARD, new byte[0])), answer);
+    return machine.answer(new Input(CutEntries.scan(cut, SHARD, new byte[0], false)), answer);
   }
 
   private static byte[] fence(int shard) {
