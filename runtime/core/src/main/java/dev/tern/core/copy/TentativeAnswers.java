@@ -110,16 +110,15 @@ final class TentativeAnswers {
     }
 
     void send(List<Held> answers) {
-      answers.forEach(this::send);
-      answers.clear();
-    }
-
-    void send(Held it) {
-      if (!journaled()
-          && shard.host().unjournaledKeys().answering(it.attempt().call()) instanceof Long hash) {
-        noted.add(new NotedKey(hash, this));
+      if (!journaled() && !answers.isEmpty()) {
+        shard
+            .host()
+            .unjournaledKeys()
+            .answering(shard.number(), answers.stream().map(it -> it.attempt().call()))
+            .forEach(hash -> noted.add(new NotedKey(hash, this)));
       }
-      it.attempt().answer(it.answer(), it.issuedAtS());
+      answers.forEach(it -> it.attempt().answer(it.answer(), it.issuedAtS()));
+      answers.clear();
     }
   }
 
@@ -214,7 +213,7 @@ final class TentativeAnswers {
       if (newest == null || attempt.isQuery()) {
         attempt.answer(answer, issuedAtS);
       } else {
-        newest.send(it);
+        newest.send(new ArrayList<>(List.of(it)));
       }
       return;
     }

@@ -21,8 +21,8 @@ sealed interface KeyMessage extends Message {
     }
   }
 
-  /** From a host that has just answered an update. */
-  record Keep(int shard, Note note) implements KeyMessage {}
+  /** From a host that has just answered some updates. */
+  record Keep(int shard, List<Note> notes) implements KeyMessage {}
 
   /** From the same host, once those updates are in the journal. */
   record Forget(int shard, List<Long> hashes) implements KeyMessage {
@@ -46,7 +46,7 @@ sealed interface KeyMessage extends Message {
   @Override
   default void write(Output out) {
     switch (this) {
-      case Keep it -> it.note().write(out.writeByte(0).writeVarLong(it.shard()));
+      case Keep it -> out.writeByte(0).writeVarLong(it.shard()).writeList(it.notes(), Note::write);
       case Forget it ->
           out.writeByte(3)
               .writeVarLong(it.shard())
@@ -67,7 +67,7 @@ sealed interface KeyMessage extends Message {
       throw new Malformed("there is no shard " + shard);
     }
     return switch (kind) {
-      case 0 -> new Keep(shard, Note.read(in));
+      case 0 -> new Keep(shard, in.readList(Note::read));
       case 1 -> new Ask(shard, in.readLong());
       case 2 -> new Kept(shard, in.readLong(), in.readList(Note::read));
       case 3 -> new Forget(shard, in.readList(Input::readLong));

@@ -1,5 +1,7 @@
 package dev.tern.core.shard;
 
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.stream.Stream;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.CallId;
@@ -90,18 +92,17 @@ public final class UnjournaledKeys {
   }
 
   /**
-   * Call it before an update gets a tentative answer that has not waited for the journal. Returns
-   * the hash that it has noted, or null if the update needs no note.
+   * Call it before a shard's updates get tentative answers that have not waited for the journal.
+   * Returns the hashes that it has noted, of those that need a note.
    */
-  public @Nullable Long answering(CallMessage.Call update) {
-    if (!concern(update)) {
-      return null;
+  public List<Long> answering(int shard, Stream<CallMessage.Call> updates) {
+    List<Note> added =
+        updates.filter(UnjournaledKeys::concern).map(it -> new Note(hashOf(it), KEPT_MS)).toList();
+    if (!added.isEmpty()) {
+      added.forEach(note -> keep(shard, note));
+      tellKeepers(shard, new KeyMessage.Keep(shard, added));
     }
-    int shard = update.actor().shard();
-    Note note = new Note(hashOf(update), KEPT_MS);
-    keep(shard, note);
-    tellKeepers(shard, new KeyMessage.Keep(shard, note));
-    return note.hash();
+    return added.stream().map(Note::hash).toList();
   }
 
   /** Drops the notes of updates that are journaled, or they would crowd out those that matter. */
@@ -138,6 +139,7 @@ public final class UnjournaledKeys {
   public boolean include(CallMessage.Call update) {
     return concern(update)
         && notes.get(update.actor().shard()) instanceof Long2LongLinkedOpenHashMap ofShard
+        && !ofShard.isEmpty()
         && loop.millis() < ofShard.getOrDefault(hashOf(update), Long.MIN_VALUE);
   }
 
@@ -156,7 +158,7 @@ public final class UnjournaledKeys {
 
   private void receive(Peer from, Input message) {
     switch (KeyMessage.read(message)) {
-      case KeyMessage.Keep it -> keep(it.shard(), it.note());
+      case KeyMessage.Keep it -> it.notes().forEach(note -> keep(it.shard(), note));
       case KeyMessage.Forget it -> forget(it.shard(), it.hashes());
       case KeyMessage.Ask it ->
           from.send(new KeyMessage.Kept(it.shard(), it.ticket(), notesOf(it.shard())));
@@ -236,9 +238,15 @@ public final class UnjournaledKeys {
 
   /** A note holds only for the region that answered. */
   private long hashOf(CallMessage.Call update) {
+    CallId id = update.idOfClient();
+    // Nobody can aim at another's stream, which is random, so that needs no costly digest.
+    if (!id.named()) {
+      long place = HashCommon.murmurHash3(update.actor().digest() + cluster.region());
+      return HashCommon.murmurHash3(HashCommon.murmurHash3(place + id.client()) + id.sequence());
+    }
     Output out = new Output().writeVarLong(cluster.region());
     update.actor().write(out);
-    update.idOfClient().write(out);
+    id.write(out);
     return CallId.digestOf(out.toBytes()).client();
   }
 }
