@@ -59,4 +59,10 @@ Loads took longer than a call may, so calls timed out by tens of thousands a sec
 - **Slow machines are [left less readily](slow-machines.md#moving-less),** so a failover seldom meets a move.
 - **After a takeover a host refuses only the cold calls that it could not answer in time.** It used to refuse nearly all of them for a second, once any was too many.
 
-Shorter timers for dedicated machines are not built. The lease need not change with them: a successor's copies already wait it out after a kill. So a host could say in its heartbeats how soon it may be dropped, and nodes need not agree on the setting.
+## Shorter timers
+
+`host.silence_ms` has a node replaced after as little as 250 ms. Its first loop then sends the coordinator a heartbeat four times as often, past any deputy.
+In virtual time every shard is served within 0.4 s of a freeze, where the default takes 0.9, and a pause of 150 ms moves nothing. A seventh of the seeds of calls run with it.
+
+A prototype shortened the leases and the store's elections too. Nodes would then have to agree on the setting, or two copies could speak at once. A successor's copies already wait out a lease after a kill, so we left both.
+**So shared actors still wait up to 0.8 s, and a lost leader's group about 0.5.**

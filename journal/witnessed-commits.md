@@ -63,7 +63,7 @@ The proof above says that nobody can tell the two runs apart. It does not say th
    It lets a batch go once it remembers its mark, or hears of a later epoch.
 3. Whatever it has not vouched for when the store answers waits as before. So do an epoch's first batch, since a store may lose the very fence, and a commit of over 256 KiB.
 4. A cold start keeps each shard's sequence, with `Store.ENDED` added. The next owner's fence leaves such an epoch as it is, and says so.
-5. That owner asks all the group's witnesses, for up to a second. It reads the store's last mark, commits the batches that follow it, numbered on from there, and fences.
+5. That owner asks all the group's witnesses, for up to two seconds. It reads the store's last mark, commits the batches that follow it, numbered on from there, and fences.
 
 | option | why not |
 | --- | --- |
@@ -78,7 +78,7 @@ A witness that is new to a shard lacks the batches in flight, so the next two or
 
 Each committed byte is sent once more, and a witness holds it for up to 0.3 s. The messages are as many as before. After a cold start each shard takes one more log entry, and a question to each witness.
 
-**What it narrows.** A witness that is silent for that second, and answers later, used to stop the region then. Of batches that it only holds it now says nothing, since an epoch has begun without them.
+**What it narrows.** A witness that is silent for those seconds, and answers later, used to stop the region then. Of batches that it only holds it now says nothing, since an epoch has begun without them.
 So the last milliseconds of a host that died as two disks went back are missed if that witness was out of reach, as the promises already say.
 
 **How it was proved.** `WitnessedCommitTest` has a case for each rule, and the contract of stores has one for rule 4. A third of the `rollbacks` seeds now go back by the last commits alone, and one in ten has a batch applied late.

@@ -69,7 +69,8 @@ record HostLoop(
             config.zone(),
             config.seeds(),
             config.formerRegions(),
-            config.standby().atFounding());
+            config.standby().atFounding(),
+            config.host().silenceMs());
     Membership membership = new Membership(loop, loop, store, stores.directory(), place);
     stores.silenceOnce(second::isFound);
     stores.expectRegions(() -> membership.topology().regions().size());

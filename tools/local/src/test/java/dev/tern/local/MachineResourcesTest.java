@@ -16,7 +16,7 @@ class MachineResourcesTest {
     int heapMib = machine.heapMibForEachOf(nodes);
     int loops = machine.loopsForEachOf(nodes, heapMib);
 
-    new HostConfig(loops, 16 << 20, List.of(), 0, 0, 0, 0, 1, 10, HostConfig.Deploy.NONE)
+    new HostConfig(loops, 16 << 20, List.of(), 0, 0, 0, 0, 800, 1, 10, HostConfig.Deploy.NONE)
         .requireFit((long) heapMib << 20);
     assertThat(loops).isEqualTo(expectedLoops);
   }

@@ -61,6 +61,7 @@ final class Coordinator {
   private final ClusterView chart;
   private final LeaseBarrier clearance;
   private final SystemShard systemShard;
+  private final SilenceLimits limits;
   private final FailureDetector roll;
   private final StallDetector stallJudge;
   private final TopologyUpdater registrar;
@@ -91,7 +92,8 @@ final class Coordinator {
     this.chart = parts.chart();
     this.clearance = parts.clearance();
     this.systemShard = new SystemShard(loop, clock, parts.store());
-    this.roll = new FailureDetector(clock);
+    this.limits = new SilenceLimits(settings.silenceMs());
+    this.roll = new FailureDetector(clock, limits);
     this.balancer = new Balancer(roll::condition, parts.store());
     this.stallJudge = new StallDetector(clock, parts.store(), roll);
     this.registrar = new TopologyUpdater(clock, parts, roll, gate);
@@ -257,8 +259,7 @@ final class Coordinator {
     List<Address> processes = chart.assignment().processes();
     inTouchAtMs = Math.max(inTouchAtMs, roll.mostVouchedAtMs(processes));
     long dueInMs =
-        roll.expire(
-            clock.since(roll.halfHeardAtMs(processes.size())) >= MembershipTimeouts.SUSPECT_MS);
+        roll.expire(clock.since(roll.halfHeardAtMs(processes.size())) >= limits.suspectMs());
     judgeSpeeds();
     systemShard.tick();
     if (charter != null && charter.token() != 0) {

@@ -37,6 +37,7 @@ final class CoordinatorElection {
   private final Network network;
   private final MembershipSettings settings;
   private final ClusterView chart;
+  private final SilenceLimits limits;
 
   /** The processes that answered the canvass now open; empty if none is. */
   private final Set<Address> answered = new LinkedHashSet<>();
@@ -66,7 +67,8 @@ final class CoordinatorElection {
     this.network = network;
     this.settings = settings;
     this.chart = chart;
-    this.heardAtMs = clock.nowMs() - MembershipTimeouts.DEAD_MS;
+    this.limits = SilenceLimits.ofLoop(settings);
+    this.heardAtMs = clock.nowMs() - limits.deadMs();
     this.asked = settings.self().hashCode();
   }
 
@@ -77,7 +79,7 @@ final class CoordinatorElection {
 
   /** The coordinator, if this host can vouch for it. */
   @Nullable CoordinatorInfo liveOffice() {
-    return clock.since(heardAtMs) < MembershipTimeouts.SUSPECT_MS ? office : null;
+    return clock.since(heardAtMs) < limits.suspectMs() ? office : null;
   }
 
   long highestEpoch() {
@@ -108,7 +110,7 @@ final class CoordinatorElection {
 
   /** How long ago the coordinator was heard, up to the time at which it is given up. */
   int silenceMs() {
-    return (int) Math.min(clock.since(heardAtMs), MembershipTimeouts.DEAD_MS);
+    return (int) Math.min(clock.since(heardAtMs), limits.deadMs());
   }
 
   /**
@@ -164,7 +166,7 @@ final class CoordinatorElection {
     office = last;
     officeGivenUp = true;
     highestEpoch = Math.max(highestEpoch, last.epoch());
-    heardAtMs = clock.nowMs() - MembershipTimeouts.DEAD_MS;
+    heardAtMs = clock.nowMs() - limits.deadMs();
     reignEndedAtMs = clock.nowMs();
     lastWordAtMs = clock.nowMs();
     answered.clear();
@@ -186,11 +188,10 @@ final class CoordinatorElection {
 
   /** Looks for a coordinator if none is heard. Returns whether this host should stand now. */
   boolean tick(boolean willing) {
-    if (clock.since(heardAtMs) < MembershipTimeouts.DEAD_MS) {
+    if (clock.since(heardAtMs) < limits.deadMs()) {
       return false;
     }
-    long vacantMs =
-        clock.since(Math.max(heardAtMs + MembershipTimeouts.DEAD_MS, vouchedAtMs + CANVASS_MS));
+    long vacantMs = clock.since(Math.max(heardAtMs + limits.deadMs(), vouchedAtMs + CANVASS_MS));
     long overdueMs = vacantMs - turnMs() - (shortReigns < 2 ? 0 : 250L << shortReigns);
     if (!willing || overdueMs < 0) {
       askAround();
@@ -201,7 +202,7 @@ final class CoordinatorElection {
         && (backed() || overdueMs >= MembershipTimeouts.MINORITY_WAIT_MS << shortReigns)) {
       return true;
     }
-    if (answered.isEmpty() || clock.since(canvassedAtMs) >= MembershipTimeouts.SUSPECT_MS) {
+    if (answered.isEmpty() || clock.since(canvassedAtMs) >= limits.suspectMs()) {
       canvassedAtMs = clock.nowMs();
       answered.add(Member.processOf(settings.self()));
       contacts().forEach(this::ask);
@@ -211,7 +212,7 @@ final class CoordinatorElection {
 
   /** How soon {@link #tick} has its next step to take, if nobody is heard meanwhile. */
   long dueInMs() {
-    long untilVacantMs = MembershipTimeouts.DEAD_MS - clock.since(heardAtMs);
+    long untilVacantMs = limits.deadMs() - clock.since(heardAtMs);
     long untilCountMs = CANVASS_MS - clock.since(canvassedAtMs);
     return untilVacantMs > 0 ? untilVacantMs : untilCountMs > 0 ? untilCountMs : Long.MAX_VALUE;
   }
@@ -222,7 +223,7 @@ final class CoordinatorElection {
   }
 
   private void writeOff() {
-    heardAtMs = Math.min(heardAtMs, clock.nowMs() - MembershipTimeouts.DEAD_MS);
+    heardAtMs = Math.min(heardAtMs, clock.nowMs() - limits.deadMs());
   }
 
   private void askAround() {

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** The hosts that a coordinator believes to be alive, in order of address. */
 final class FailureDetector {
   /** After a pause of 600 ms that began just as a heartbeat was due, that one has time to come. */
-  private static final long ALLOWED_MS = MembershipTimeouts.DEAD_MS + 40;
+  private static final long SLACK_MS = 40;
 
   /** A silent loop whose process still speaks is most likely just busy. */
   static final long BUSY_LOOP_MS = 2500;
@@ -92,6 +92,7 @@ final class FailureDetector {
   final SlowNodes speeds = new SlowNodes();
 
   private final PauseAwareClock clock;
+  private final long usuallyAllowedMs;
   private final Map<Address, Entry> entries = new TreeMap<>(Member.ADDRESS_ORDER);
 
   /** For each run of a host that was just struck off, when it was last heard. */
@@ -110,7 +111,8 @@ final class FailureDetector {
   /** Whether any host that was heard may have backed an earlier coordinator through a deputy. */
   private boolean anyMayRelay;
 
-  FailureDetector(PauseAwareClock clock) {
+  FailureDetector(PauseAwareClock clock, SilenceLimits limits) {
+    this.usuallyAllowedMs = limits.deadMs() + SLACK_MS;
     this.clock = clock;
     this.changedAtMs = clock.nowMs();
   }
@@ -141,7 +143,7 @@ final class FailureDetector {
 
   /** Lists a host that has not been heard yet, and gives it so long to answer. */
   void presume(Member member, long graceMs, long leaseMs, long silentMs) {
-    Entry entry = new Entry(member, clock.nowMs() - ALLOWED_MS + graceMs);
+    Entry entry = new Entry(member, clock.nowMs() - usuallyAllowedMs + graceMs);
     entry.leaseEndsAtMs = clock.nowMs() + leaseMs - silentMs;
     entry.formerLeaseMs = leaseMs;
     entries.putIfAbsent(member.address(), entry);
@@ -260,7 +262,7 @@ final class FailureDetector {
     if (!first) {
       processIndulgedAtMs.remove(broken.process());
     }
-    long writtenOffAtMs = clock.nowMs() - ALLOWED_MS + (first ? DISCONNECTED_MS : 0);
+    long writtenOffAtMs = clock.nowMs() - usuallyAllowedMs + (first ? DISCONNECTED_MS : 0);
     for (Entry entry : entries.values()) {
       if (Member.sameProcess(entry.address(), address)) {
         entry.heardAtMs = Math.min(entry.heardAtMs, writtenOffAtMs);
@@ -333,7 +335,8 @@ final class FailureDetector {
     processIndulgedAtMs.values().removeIf(atMs -> clock.since(atMs) > INDULGED_FOR_MS);
     long nextInMs = Long.MAX_VALUE;
     for (Entry entry : List.copyOf(entries.values())) {
-      long allowedMs = processIndulgedAtMs.containsKey(entry.process()) ? STALL_MS : ALLOWED_MS;
+      long allowedMs =
+          processIndulgedAtMs.containsKey(entry.process()) ? STALL_MS : usuallyAllowedMs;
       long processSilenceMs = silencesMs.getOrDefault(entry.process(), 0L);
       if (silenceMs(entry) >= BUSY_LOOP_MS + extraMs || processSilenceMs >= allowedMs + extraMs) {
         entries.remove(entry.address());

@@ -25,12 +25,17 @@ final class HeartbeatRoute {
   private final Loop loop;
   private final Network network;
   private final Member self;
+  private final boolean inHaste;
   private @Nullable Address deputy;
   private boolean mayRelay;
   private boolean trusted;
   private Loop.@Nullable Timer overdue;
 
-  HeartbeatRoute(Loop loop, Network network, Member self) {
+  /**
+   * One that is {@code inHaste} takes no deputy, whose news of the coordinator would be too old.
+   */
+  HeartbeatRoute(Loop loop, Network network, Member self, boolean inHaste) {
+    this.inHaste = inHaste;
     this.loop = loop;
     this.network = network;
     this.self = self;
@@ -41,7 +46,7 @@ final class HeartbeatRoute {
     Address before = deputy;
     deputy = null;
     mayRelay |= members.size() > MOST_DIRECT;
-    if (members.size() > MOST_DIRECT && members.contains(self)) {
+    if (!inHaste && members.size() > MOST_DIRECT && members.contains(self)) {
       List<Address> deputies =
           members.stream()
               .map(Member::address)

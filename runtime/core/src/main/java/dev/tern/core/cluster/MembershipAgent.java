@@ -32,6 +32,7 @@ final class MembershipAgent {
   private final LoadSamples samples;
   private final BuildGate gate;
   private final PauseAwareClock clock;
+  private final SilenceLimits limits;
   private final CoordinatorElection election;
   private final HeartbeatRoute uplink;
   private final HeartbeatRelay deputy;
@@ -57,8 +58,9 @@ final class MembershipAgent {
     this.tenant = tenant;
     this.samples = new LoadSamples(loop, chart, holdings, tenant);
     this.clock = new PauseAwareClock(loop);
+    this.limits = SilenceLimits.ofLoop(parts.settings());
     this.election = new CoordinatorElection(clock, parts.network(), parts.settings(), chart);
-    this.uplink = new HeartbeatRoute(loop, parts.network(), parts.self());
+    this.uplink = new HeartbeatRoute(loop, parts.network(), parts.self(), limits.areShort());
     this.deputy = new HeartbeatRelay(loop, clock, parts.network(), self, chart, election);
     this.touch = new IsolationDetector(loop, clock);
   }
@@ -131,7 +133,9 @@ final class MembershipAgent {
     if (election.liveOffice() == null) {
       return Math.min(election.dueInMs(), SEARCH_TICK_MS);
     }
-    return election.nextInLine() ? COORDINATOR_TICK_MS : MembershipTimeouts.HEARTBEAT_MS;
+    return election.nextInLine()
+        ? Math.min(COORDINATOR_TICK_MS, limits.heartbeatMs())
+        : limits.heartbeatMs();
   }
 
   private void attend() {
@@ -141,7 +145,7 @@ final class MembershipAgent {
       parts.abroad().pingAll();
       parts.abroad().keepConnected();
     } else if (coordinator == null
-        && election.nextInLine()
+        && (election.nextInLine() || limits.areShort())
         && election.liveOffice() instanceof CoordinatorInfo office) {
       // The better it knows when the coordinator fell silent, the less it must allow for.
       parts.network().peer(office.holder()).send(heartbeat(office.holder(), List.of()));

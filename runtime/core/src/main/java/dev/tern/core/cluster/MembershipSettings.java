@@ -13,6 +13,7 @@ import java.util.List;
  * @param formerRegions in a cluster that is founded for a restore, how many ids the old one used
  * @param standby whether the region asks for a standby if it founds the cluster. One that joins
  *     does as the others do.
+ * @param silenceMs after which a node is replaced; see {@link SilenceLimits}
  */
 public record MembershipSettings(
     Address self,
@@ -20,10 +21,16 @@ public record MembershipSettings(
     String zone,
     List<Address> seeds,
     int formerRegions,
-    boolean standby) {
+    boolean standby,
+    int silenceMs) {
+  public static final int USUAL_SILENCE_MS = (int) MembershipTimeouts.DEAD_MS;
+
+  /** Still longer than the time between the usual heartbeats. */
+  public static final int LEAST_SILENCE_MS = 250;
+
   public MembershipSettings(
       Address self, String node, String zone, List<Address> seeds, int formerRegions) {
-    this(self, node, zone, seeds, formerRegions, false);
+    this(self, node, zone, seeds, formerRegions, false, USUAL_SILENCE_MS);
   }
 
   public MembershipSettings(Address self, String node, String zone, List<Address> seeds) {

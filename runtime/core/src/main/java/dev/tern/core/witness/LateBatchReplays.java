@@ -31,8 +31,11 @@ import java.util.function.Consumer;
 final class LateBatchReplays {
   private static final int ASK_AGAIN_MS = 100;
 
-  /** A witness that stays silent for so long is out of reach. */
-  private static final int PATIENCE_MS = 1000;
+  /**
+   * A witness that stays silent for so long is out of reach. Any longer, and this host would pass
+   * for stalled.
+   */
+  private static final int PATIENCE_MS = 2000;
 
   private final Loop loop;
   private final Store store;

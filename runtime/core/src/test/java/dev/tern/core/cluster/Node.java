@@ -30,7 +30,13 @@ final class Node {
                     new FakeHost(
                         world,
                         new MembershipSettings(
-                            address.withEndpoint(i), "node" + address.port(), zone, seeds)))
+                            address.withEndpoint(i),
+                            "node" + address.port(),
+                            zone,
+                            seeds,
+                            0,
+                            false,
+                            world.silenceMs)))
             .toList();
   }
 

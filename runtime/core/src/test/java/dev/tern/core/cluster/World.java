@@ -24,6 +24,7 @@ final class World {
   /** Whether what the first sends to the second is silently lost. */
   BiPredicate<Address, Address> cut = (_, _) -> false;
 
+  int silenceMs = MembershipSettings.USUAL_SILENCE_MS;
   long nowMs;
 
   private final PriorityQueue<Event> events =

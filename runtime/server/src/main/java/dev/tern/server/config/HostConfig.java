@@ -1,5 +1,6 @@
 package dev.tern.server.config;
 
+import dev.tern.core.cluster.MembershipSettings;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
@@ -10,6 +11,7 @@ import java.util.Set;
  * @param memoryBytes for the actors of all loops together, on the heap
  * @param apps jars or class folders with actors, besides the class path
  * @param lingerNanos the least time between two rounds of a loop's sending
+ * @param silenceMs after which a node is replaced
  * @param runLimitMs for how long one run of an actor's code may compute or block
  * @param deploy what the operator says of the build
  */
@@ -21,6 +23,7 @@ public record HostConfig(
     long longIntervalNanos,
     long lingerNanos,
     long leaseMs,
+    int silenceMs,
     long leaveS,
     long runLimitMs,
     Deploy deploy) {
@@ -76,6 +79,14 @@ public record HostConfig(
         // with its clock can serve a stale read. Turn it on only for mostly-read work on slow disks
         // (not measured), on machines that are never suspended. See journal/reads.md.
         settings.number("host.lease_ms", 0, 0, 1000),
+        // At 250 a frozen node's shards are served again after 0.35 s, and not 0.9. It is not the
+        // default, since any pause that long then makes the node's actors cold. Shorten it on
+        // dedicated machines. See journal/commit-hops.md.
+        settings.number(
+            "host.silence_ms",
+            MembershipSettings.USUAL_SILENCE_MS,
+            MembershipSettings.LEAST_SILENCE_MS,
+            MembershipSettings.USUAL_SILENCE_MS),
         settings.number("host.leave_s", 30, 1, 86_400),
         settings.number("host.run_limit_ms", 400, 10, 3_600_000),
         new Deploy(
@@ -92,6 +103,7 @@ public record HostConfig(
         longIntervalNanos,
         lingerNanos,
         leaseMs,
+        silenceMs,
         leaveS,
         runLimitMs,
         deploy);

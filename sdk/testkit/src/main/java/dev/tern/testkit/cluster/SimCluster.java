@@ -2,6 +2,7 @@ package dev.tern.testkit.cluster;
 
 import dev.tern.core.access.AccessRule;
 import dev.tern.core.access.VerifiedToken;
+import dev.tern.core.cluster.MembershipSettings;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.schema.Catalog;
 import dev.tern.core.shard.HostStats;
@@ -36,6 +37,7 @@ public final class SimCluster {
   VerifiedToken pass = VerifiedToken.OPEN;
   int formerRegions;
   boolean foundsWithStandbys;
+  int silenceMs = MembershipSettings.USUAL_SILENCE_MS;
   private @Nullable SimStandbys standbys;
   HostThresholds thresholds = HostThresholds.DEFAULTS;
 
@@ -108,6 +110,11 @@ public final class SimCluster {
   public void joinWaitingRegions() {
     Topology joined = directory.topology().withWaitingJoined();
     directory.install(joined.with(joined.ancestry()));
+  }
+
+  /** Sets {@code host.silence_ms} for the nodes that start from now on. */
+  public void replaceNodesAfterMs(int ms) {
+    silenceMs = ms;
   }
 
   /**

@@ -159,7 +159,8 @@ public final class SimNode {
                   zone,
                   region.seeds(),
                   cluster.formerRegions,
-                  cluster.foundsWithStandbys));
+                  cluster.foundsWithStandbys,
+                  cluster.silenceMs));
       Host host =
           new Host(
               loop,

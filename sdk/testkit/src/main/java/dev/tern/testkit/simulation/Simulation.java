@@ -8,6 +8,7 @@ import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
 import dev.tern.core.ActorId;
 import dev.tern.core.access.VerifiedToken;
+import dev.tern.core.cluster.MembershipSettings;
 import dev.tern.core.quarantine.Quarantine;
 import dev.tern.core.schema.Catalog;
 import dev.tern.core.shard.HostStats;
@@ -204,6 +205,9 @@ public final class Simulation {
   }
 
   private void boot() {
+    if (seed % 7 == 3) {
+      cluster.replaceNodesAfterMs(MembershipSettings.LEAST_SILENCE_MS);
+    }
     shape.regions().forEach(region -> workload.connect(cluster.start(region)));
     // Commits then wait for no witness.
     if (seed % 2 == 0) {
