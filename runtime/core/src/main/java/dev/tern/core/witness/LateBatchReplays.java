@@ -148,7 +148,7 @@ final class LateBatchReplays {
       Commit.addBatch(
           commit, end.shard(), end.epoch(), sequence + 1, new Output().writeRaw(next.writes()));
       store.commit(
-          Store.groupOf(end.shard(), store.groups()),
+          store.groupOf(end.shard()),
           new Commit(commit.toBytes()),
           unlessFailed(_ -> applyAfter(next.mark(), sequence + 1)));
     }

@@ -7,6 +7,7 @@ import dev.tern.store.raft.group.ReplicaHealth;
 import dev.tern.store.raft.node.DiskStatus;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * here are the names in the JSON.
  *
  * @param problems the gravest first; none if all is well
+ * @param storeGroups of each region that has answered, by its name
  */
 public record ClusterOverview(
     String cluster,
@@ -26,7 +28,17 @@ public record ClusterOverview(
     long nowMs,
     List<String> actorTypes,
     List<Problem> problems,
-    List<Region> regions) {
+    List<Region> regions,
+    Map<String, Integer> storeGroups) {
+  static Map<String, Integer> groupsOf(List<Region> regions) {
+    Map<String, Integer> groups = new TreeMap<>();
+    for (Region it : regions) {
+      if (it.report() instanceof Report report) {
+        groups.put(it.name(), report.storeGroups());
+      }
+    }
+    return groups;
+  }
 
   /** How bad a problem is. */
   public enum Severity {

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -33,6 +34,7 @@ public record ObservedNode(
     Endpoint routesLoop,
     Routes routes,
     Supplier<Map<String, ReplicaHealth>> replicas,
+    IntSupplier openGroups,
     Supplier<DiskStatus> disk,
     Supplier<Map<Integer, ShippingProgress>> shipping,
     Supplier<List<String>> guestWarnings,

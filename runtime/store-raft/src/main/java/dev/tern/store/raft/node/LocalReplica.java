@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -85,6 +86,11 @@ final class LocalReplica {
     return replica.caughtUp() ? machine : null;
   }
 
+  /** Logs an entry that this node has made itself, on the right side of any cut. */
+  void propose(byte[] entry, Consumer<ReplicaResult> done) {
+    replica.propose(machine instanceof TableMachine open ? open.toLog(entry) : entry, done);
+  }
+
   /** Call it each second. */
   void ageViews(DiskWorkers workers) {
     if (machine instanceof TableMachine open && open.hasViews()) {
@@ -97,10 +103,11 @@ final class LocalReplica {
   }
 
   /** Tells those who have just asked for the leader, if this replica has come to be it. */
-  void announceIfLeading(long nowMs) {
+  void announceIfLeading(long nowMs, int openGroups) {
     if (replica.leads() && servingMachine() != null) {
       GroupView view = view();
-      seekers.answerAll(nowMs, askedAtMs -> new Status(self, view, true, staysHome, askedAtMs));
+      seekers.answerAll(
+          nowMs, askedAtMs -> new Status(self, view, true, staysHome, askedAtMs, openGroups));
     }
   }
 

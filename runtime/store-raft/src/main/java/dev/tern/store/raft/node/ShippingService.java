@@ -20,7 +20,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Shows this node's replicas to its {@link StandbyAgent}. It runs on the store's loop. */
@@ -39,20 +38,17 @@ public final class ShippingService {
   private final Path folder;
   private final LocalReplicas holdings;
   private final DiskWorkers workers;
-  private final int groups;
   private @Nullable StandbyAgent agent;
   private List<LedGroup> led = List.of();
   private boolean running;
   private long measureAtMs = Long.MIN_VALUE;
   private volatile long roomBytes = MOST_LOG_BYTES;
 
-  public ShippingService(
-      Loop loop, Path folder, LocalReplicas holdings, DiskWorkers workers, int groups) {
+  public ShippingService(Loop loop, Path folder, LocalReplicas holdings, DiskWorkers workers) {
     this.loop = loop;
     this.folder = folder;
     this.holdings = holdings;
     this.workers = workers;
-    this.groups = groups;
   }
 
   /** Until this is called, nothing is shipped. */
@@ -66,6 +62,11 @@ public final class ShippingService {
         };
     shipping.onPlan(() -> loop.execute(wake));
     wake.run();
+  }
+
+  /** Null until the node has a standby loop. */
+  @Nullable StandbyAgent agent() {
+    return agent;
   }
 
   void grew() {
@@ -127,13 +128,13 @@ public final class ShippingService {
       measureAtMs = loop.millis() + MEASURE_EVERY_MS;
       workers.chore(() -> roomBytes = DurableFolders.usableBytes(folder) / DISK_PARTS);
     }
-    int[] held = IntStream.range(0, groups).filter(it -> holdings.get(it) != null).toArray();
+    List<Integer> held = holdings.stored().stream().filter(it -> holdings.get(it) != null).toList();
     List<LedGroup> now = new ArrayList<>();
     for (int group : held) {
       LocalReplica local = Objects.requireNonNull(holdings.get(group));
       Replica replica = local.replica();
       replica.keepLogFrom(
-          shipping.neededFrom(group), Math.min(MOST_LOG_BYTES, roomBytes / held.length));
+          shipping.neededFrom(group), Math.min(MOST_LOG_BYTES, roomBytes / held.size()));
       if (replica.leadersLog() instanceof CommittedLog log
           && local.servingMachine() instanceof TableMachine machine) {
         now.add(new LedGroup(group, log, machine, replica.members()));
