@@ -29,12 +29,6 @@ final class CommitPacer {
   private static final int QUIET_POINTS = 8;
   private static final int OVERLAP_POINTS = 4;
 
-  /**
-   * The long beat ends once it makes this share of calls late, and resumes a little below. The gap
-   * is small, since one host on the short beat doubles the rounds of all.
-   */
-  private static final double MOST_LATE_SHARE = 0.005;
-
   /** The time that a call may spend at its host. */
   private static final double LONG_BEATS_A_CALL = 2.3;
 
@@ -61,11 +55,11 @@ final class CommitPacer {
   private final HostContext host;
   private final long intervalNanos;
   private final long longIntervalNanos;
-  private double lateShare;
+  private final BeatLateness longBeat;
+  private final BeatLateness middleBeat;
   private double meanEarlyOutputs;
   private double meanOutputs;
   private boolean callsOverlap;
-  private boolean erratic;
 
   /** The beat for which the loop last dozed. */
   private long dozedForNanos;
@@ -86,6 +80,10 @@ final class CommitPacer {
     this.host = host;
     this.intervalNanos = intervalNanos;
     this.longIntervalNanos = longIntervalNanos;
+    double callNanos = LONG_BEATS_A_CALL * longIntervalNanos;
+    this.longBeat = new BeatLateness(longIntervalNanos, intervalNanos, callNanos);
+    this.middleBeat =
+        new BeatLateness((intervalNanos + longIntervalNanos) / 2, intervalNanos, callNanos);
     this.dozedForNanos = longAgoNanos();
   }
 
@@ -128,21 +126,9 @@ final class CommitPacer {
     committedAtNanos = host.loop().nanos();
     meanCommitNanos += (Math.min(tookNanos, 4 * intervalNanos) - meanCommitNanos) / 64;
     slow = meanCommitNanos > (slow ? intervalNanos * 5 / 4 : intervalNanos * 3 / 2);
-    lateShare = Math.min(lateShare + (madeLate(tookNanos) - lateShare) / 384, 2 * MOST_LATE_SHARE);
-    erratic = lateShare > (erratic ? MOST_LATE_SHARE * 0.8 : MOST_LATE_SHARE);
+    longBeat.committed(tookNanos, host.loop().busyShare());
+    middleBeat.committed(tookNanos, host.loop().busyShare());
     judgeDistance();
-  }
-
-  /**
-   * The share of a commit's calls that the short beat would have kept on time, and the long one
-   * does not. A call also waits for the loop to run and answer the others of its beat. After a
-   * stall it is late on either.
-   */
-  private double madeLate(long tookNanos) {
-    double spareNanos =
-        longIntervalNanos * (LONG_BEATS_A_CALL - host.loop().busyShare()) - tookNanos;
-    return Math.clamp(spareNanos / Math.max(1, intervalNanos), 0, 1)
-        - Math.clamp(spareNanos / Math.max(1, longIntervalNanos), 0, 1);
   }
 
   /** Notes how many outputs the open commit had when one that carried so many was confirmed. */
@@ -193,9 +179,9 @@ final class CommitPacer {
     }
   }
 
-  /** Whether the beat is long. */
+  /** Whether the beat is longer than the short one by choice. */
   boolean unhurried() {
-    return gathers() && !erratic;
+    return gathers() && (longBeat.leavesTime() || middleBeat.leavesTime());
   }
 
   /** Whether waiting gathers more calls, and most of them have the time for it. */
@@ -263,7 +249,7 @@ final class CommitPacer {
       return Math.max(intervalNanos / 2, Math.min(intervalNanos, DISTANT_NANOS));
     }
     if (unhurried()) {
-      return longIntervalNanos;
+      return longBeat.leavesTime() ? longBeat.beatNanos : middleBeat.beatNanos;
     }
     return slow ? intervalNanos * 3 / 2 : intervalNanos;
   }

@@ -8,7 +8,7 @@ import dev.tern.api.spi.Output;
  * and replicated as they are. A shard appears at most once. A batch with no writes, whose sequence
  * is 0, only checks its epoch.
  *
- * @param unhurried says that it left on the long beat, so that the store may take a millisecond or
+ * @param unhurried says that it left on a long beat, so that the store may take a millisecond or
  *     two longer over it if that saves work. It is as durable as any other once it is confirmed.
  */
 public record Commit(byte[] bytes, boolean unhurried) {

@@ -26,6 +26,7 @@ final class LongBeatTest {
   private boolean querying;
   private int nextEntry = 1;
   private int stallEvery = Integer.MAX_VALUE;
+  private long stallMs = 3 * BEAT_MS;
   private final Scenario scenario = new Scenario(new Observed());
 
   @BeforeEach
@@ -46,6 +47,15 @@ final class LongBeatTest {
     stallEvery = Integer.MAX_VALUE;
     commitsUnderLoad(700);
     assertThat(commitsUnderLoad(100)).isBetween(49, 51);
+  }
+
+  @Test
+  void aBeatBetweenTheTwoIsTakenIfOnlyTheLongOneWouldMakeCallsLate() {
+    stallEvery = 5;
+    stallMs = BEAT_MS * 9 / 4;
+    commitsUnderLoad(300);
+
+    assertThat(commitsUnderLoad(150)).isBetween(99, 101);
   }
 
   @Test
@@ -141,9 +151,9 @@ final class LongBeatTest {
 
         @Override
         public void commit(int group, Commit commit, Consumer<Result<int[]>> done) {
-          long stallMs = ++commits % stallEvery == 0 ? 3 * BEAT_MS : 0;
+          long delayMs = ++commits % stallEvery == 0 ? stallMs : 0;
           super.commit(
-              group, commit, result -> loop.scheduleMs(stallMs, () -> done.accept(result)));
+              group, commit, result -> loop.scheduleMs(delayMs, () -> done.accept(result)));
         }
       };
     }
