@@ -11,7 +11,7 @@ final class SnapshotSchedule {
   private static final long LEAST_INTERVAL_BYTES = 32 << 20;
 
   /** Heavy writing of little data is mostly overwritten, and the later it is saved the cheaper. */
-  private static final long LEAST_INTERVAL_MS = 4_000;
+  private static final long LEAST_INTERVAL_MS = 12_000;
 
   /** Replicas that all wrote theirs at the same entry would leave no quick majority. */
   private static final double EARLIEST_SHARE = 0.75;
