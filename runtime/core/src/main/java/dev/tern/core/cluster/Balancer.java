@@ -123,7 +123,7 @@ final class Balancer {
       List<Address> next = nodes.getFirst();
       for (List<Address> loops : nodes) {
         int middle = (2 * order.size() + loops.size()) * Limits.SHARDS / (2 * hosts.size());
-        if (store.hasReplicaOn(Store.groupOf(middle, store.groups()), loops.getFirst())) {
+        if (store.hasReplicaOn(store.layout().groupOf(middle), loops.getFirst())) {
           next = loops;
           break;
         }

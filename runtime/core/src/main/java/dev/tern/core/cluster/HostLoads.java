@@ -238,7 +238,7 @@ final class HostLoads {
   }
 
   private int groupOf(int shard) {
-    return Store.groupOf(shard, store.groups());
+    return store.layout().groupOf(shard);
   }
 
   /** Whether the shard would cost the host a further commit in every beat. */

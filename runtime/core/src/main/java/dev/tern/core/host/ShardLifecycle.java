@@ -14,6 +14,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** One shard number on one host: fencing it, opening it, losing it and letting it go. */
@@ -46,7 +47,7 @@ final class ShardLifecycle {
   private record Early(long untilMs, Consumer<@Nullable OpenShard> turn) {}
 
   private final HostContext context;
-  private final CommitPipeline pipeline;
+  private final IntFunction<CommitPipeline> pipelines;
   private final int number;
   private final Landlord landlord;
   private final Runnable onStopServing;
@@ -76,12 +77,12 @@ final class ShardLifecycle {
 
   ShardLifecycle(
       HostContext context,
-      CommitPipeline pipeline,
+      IntFunction<CommitPipeline> pipelines,
       int number,
       Landlord landlord,
       Runnable onStopServing) {
     this.context = context;
-    this.pipeline = pipeline;
+    this.pipelines = pipelines;
     this.number = number;
     this.landlord = landlord;
     this.onStopServing = onStopServing;
@@ -197,7 +198,7 @@ final class ShardLifecycle {
     if (!wanted) {
       return;
     }
-    Shard opening = new Shard(context, pipeline, number, fence, this::close);
+    Shard opening = new Shard(context, pipelines, number, fence, this::close);
     shard = opening;
     fencedIn = used;
     if (fence.epoch() > 1 && context.leaseMs() > 0) {

@@ -140,6 +140,9 @@ public final class SimCluster {
   }
 
   SimRegion start(SimRegion region) {
+    if (world.storesGrow()) {
+      allowStandbys(foundsWithStandbys);
+    }
     regions.add(region);
     if (standbys != null) {
       standbys.watch(region);

@@ -2,6 +2,7 @@ package dev.tern.testkit.world;
 
 import dev.tern.api.spi.Input;
 import dev.tern.core.Limits;
+import dev.tern.core.directory.Standby;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Result;
 import dev.tern.core.shard.StoreKeys;
@@ -9,6 +10,7 @@ import dev.tern.core.standby.Shipper;
 import dev.tern.core.store.Commit;
 import dev.tern.core.store.Cuts;
 import dev.tern.core.store.DiskRoom;
+import dev.tern.core.store.GroupLayout;
 import dev.tern.core.store.LogVector;
 import dev.tern.core.store.Shipping;
 import dev.tern.core.store.ShippingProgress;
@@ -16,12 +18,16 @@ import dev.tern.core.store.StoppedStore;
 import dev.tern.core.store.Store;
 import dev.tern.core.store.StoredNotice;
 import dev.tern.core.store.StoredShard;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -45,6 +51,10 @@ public final class SimStore {
     }
   }
 
+  private interface Append {
+    void to(int group, LogVector needs, Supplier<byte[]> entry);
+  }
+
   private static final long SYNC_NANOS = 500_000;
 
   private final World world;
@@ -53,8 +63,10 @@ public final class SimStore {
   private ShardTables tables;
   private final int groups;
   private final int siteTerm;
+  private @Nullable SimGuestStore promotedFrom;
   private final SimCuts cuts;
-  private final List<SimGroupLog> logs;
+  private final List<SimGroupLog> logs = new ArrayList<>();
+  private GroupLayout layout;
   private final Map<Integer, Map<Long, Long>> grantNanos = new HashMap<>();
   private long slowNanos;
   private boolean database;
@@ -78,18 +90,21 @@ public final class SimStore {
     this.groups = groups;
     this.siteTerm = siteTerm;
     this.cuts = new SimCuts(world, this, groups);
-    this.logs =
-        IntStream.range(0, groups).mapToObj(it -> new SimGroupLog(world, this, it)).toList();
+    this.layout = new GroupLayout(groups, groups);
+    IntStream.range(0, groups).forEach(it -> logs.add(new SimGroupLog(world, this, it)));
     this.coldStarts = 1 + ((long) siteTerm << 32);
   }
 
   /** What a standby's guest store becomes once it has taken over. */
-  public static SimStore promoted(SimGuestStore guest, String region, int siteTerm) {
+  public static SimStore promoted(SimGuestStore guest, String region, Standby plan) {
     SimStore host = guest.host;
     SimStore store =
         new SimStore(
-            host.world, host.links, host.process.region(), region, guest.groups(), siteTerm);
+            host.world, host.links, host.process.region(), region, guest.groups(), plan.siteTerm());
+    store.found(plan.allGroups());
+    store.open(plan.allGroups());
     store.tables = guest.tables;
+    store.promotedFrom = guest;
     return store;
   }
 
@@ -99,7 +114,52 @@ public final class SimStore {
 
   /** By group. */
   public List<SimGroupLog> logs() {
-    return logs;
+    return List.copyOf(logs);
+  }
+
+  /** How many it was founded with. */
+  public int groups() {
+    return groups;
+  }
+
+  /** Adds empty groups, until it has so many. */
+  public void found(int count) {
+    while (logs.size() < count) {
+      if (promotedFrom != null) {
+        promotedFrom.group(logs.size()).adopt();
+      }
+      logs.add(new SimGroupLog(world, this, logs.size()));
+      logs.getLast().coldStart(coldStarts);
+      cuts.addGroup();
+    }
+  }
+
+  /** Lets so many of its groups take shards. */
+  public void open(int count) {
+    layout = new GroupLayout(groups, Math.max(count, layout.open()));
+  }
+
+  /** Moves the shards of a range that are out of place, each source's in one instant. */
+  public void move(int from, int to) {
+    Map<List<Integer>, List<Integer>> moves = new LinkedHashMap<>();
+    IntStream.range(from, to)
+        .filter(it -> tables.groupOf(it) < layout.groupOf(it))
+        .forEach(
+            it ->
+                moves
+                    .computeIfAbsent(
+                        List.of(tables.groupOf(it), layout.groupOf(it)), _ -> new ArrayList<>())
+                    .add(it));
+    moves.forEach(
+        (way, shards) -> {
+          way.forEach(cuts::beforeEntry);
+          LogVector sealed =
+              logs.get(way.getFirst()).append(LogVector.NONE, () -> SimLogEntry.of(Commit.empty()));
+          byte[] entry = SimLogEntry.ofMove(shards, way.getLast(), tables);
+          logs.get(way.getLast()).append(sealed, () -> entry);
+          world.count("growth: shards moved to another group");
+          world.trace(() -> process.name() + " moves " + shards + " by " + way);
+        });
   }
 
   /** Stands for all its replicas. Cut it off to make the store absent; kill it to destroy it. */
@@ -159,7 +219,13 @@ public final class SimStore {
     world.count("store: put back");
     tables = copy.tables.copy();
     cuts.restart(copy.cutsPassed);
-    IntStream.range(0, groups).forEach(it -> logs.get(it).putBack(copy.logs.get(it)));
+    for (int group = 0; group < logs.size(); group++) {
+      logs.get(group)
+          .putBack(
+              group < copy.logs.size()
+                  ? copy.logs.get(group)
+                  : new SimGroupLog(world, this, group).copy());
+    }
     coldStart();
   }
 
@@ -176,7 +242,7 @@ public final class SimStore {
       world.count("store: cold start");
       coldStarts++;
       cuts.restart(cuts.passed());
-      for (int group = 0; group < groups; group++) {
+      for (int group = 0; group < logs.size(); group++) {
         tables.endEpochs(group);
         logs.get(group).coldStart(coldStartOf(group));
       }
@@ -251,9 +317,7 @@ public final class SimStore {
   }
 
   ShardTables snapshot(int group) {
-    ShardTables snapshot = new ShardTables(groups);
-    snapshot.replace(group, tables);
-    return snapshot;
+    return tables.copyOf(group);
   }
 
   private Result<Store.Fence> grant(int shard, long assignment, long above) {
@@ -282,6 +346,8 @@ public final class SimStore {
   private final class Adapter implements Store, Shipping {
     private final SimStoreRequests writes;
     private final SimStoreRequests reads;
+    private final int[] routes =
+        IntStream.rangeClosed(0, SYSTEM_SHARD).map(layout::groupOf).toArray();
     private LogVector seen = LogVector.NONE;
     private @Nullable Cuts ownCuts;
 
@@ -293,6 +359,16 @@ public final class SimStore {
     @Override
     public int groups() {
       return groups;
+    }
+
+    @Override
+    public GroupLayout layout() {
+      return layout;
+    }
+
+    @Override
+    public int groupOf(int shard) {
+      return routes[shard];
     }
 
     @Override
@@ -325,18 +401,17 @@ public final class SimStore {
         int shard, long assignment, Consumer<Mark> ended, Consumer<Result<Fence>> done) {
       Mark[] end = {null};
       this.<Fence>log(
-          Store.groupOf(shard, groups),
-          LogVector.NONE,
-          () ->
-              tables.end(shard, assignment) == null
-                  ? SimLogEntry.ofFence(shard, assignment, 0)
-                  : SimLogEntry.of(Commit.empty()),
           () -> "fence shard " + shard + " on " + assignment,
-          () -> {
+          append -> {
+            routes[shard] = tables.groupOf(shard);
             end[0] = tables.end(shard, assignment);
-            return end[0] == null
-                ? grant(shard, assignment, 0)
-                : new Result.Ok<>(new Fence(DECLINED, NO_COLD_START));
+            if (end[0] != null) {
+              append.to(routes[shard], LogVector.NONE, () -> SimLogEntry.of(Commit.empty()));
+              return new Result.Ok<>(new Fence(DECLINED, NO_COLD_START));
+            }
+            append.to(
+                routes[shard], LogVector.NONE, () -> SimLogEntry.ofFence(shard, assignment, 0));
+            return grant(shard, assignment, 0);
           },
           result -> {
             if (result instanceof Result.Ok && end[0] != null) {
@@ -354,11 +429,13 @@ public final class SimStore {
 
     private void fence(int shard, long assignment, long above, Consumer<Result<Fence>> done) {
       log(
-          Store.groupOf(shard, groups),
-          LogVector.NONE,
-          () -> SimLogEntry.ofFence(shard, assignment, above),
           () -> "fence shard " + shard + " on " + assignment,
-          () -> grant(shard, assignment, above),
+          append -> {
+            routes[shard] = tables.groupOf(shard);
+            append.to(
+                routes[shard], LogVector.NONE, () -> SimLogEntry.ofFence(shard, assignment, above));
+            return grant(shard, assignment, above);
+          },
           done);
     }
 
@@ -369,18 +446,40 @@ public final class SimStore {
       }
       Commit sent = new Commit(commit.bytes().clone());
       world.digest(Arrays.hashCode(sent.bytes()));
+      LogVector needs = seen;
       log(
-          group,
-          seen,
-          () -> SimLogEntry.of(sent),
           () -> "commit" + TraceText.commit(sent),
-          () -> {
-            if (isLate(sent)) {
-              world.count("store: a witness's batch came late");
-            }
-            return tables.commit(group, sent);
-          },
+          append ->
+              routed(
+                  group,
+                  sent,
+                  (to, part) -> {
+                    append.to(to, needs, () -> SimLogEntry.of(part));
+                    if (isLate(part)) {
+                      world.count("store: a witness's batch came late");
+                    }
+                    return tables.commit(to, part);
+                  }),
           done);
+    }
+
+    /** Each batch goes to the group that has its shard by now. */
+    private Result<int[]> routed(
+        int group, Commit commit, BiFunction<Integer, Commit, Result<int[]>> step) {
+      if (layout.open() == groups || commit.bytes().length == 0) {
+        return step.apply(group, commit);
+      }
+      IntStream.Builder stale = IntStream.builder();
+      Result<int[]> failure = null;
+      for (var part : commit.split(shard -> routes[shard] = tables.groupOf(shard)).entrySet()) {
+        Result<int[]> result = step.apply(part.getKey(), part.getValue());
+        if (result instanceof Result.Ok<int[]>(int[] shards)) {
+          Arrays.stream(shards).forEach(stale);
+        } else {
+          failure = result;
+        }
+      }
+      return failure != null ? failure : new Result.Ok<>(stale.build().toArray());
     }
 
     private static boolean isLate(Commit commit) {
@@ -394,24 +493,18 @@ public final class SimStore {
     }
 
     private <T> void log(
-        int group,
-        LogVector needs,
-        Supplier<byte[]> entry,
-        Supplier<String> what,
-        Supplier<Result<T>> effect,
-        Consumer<Result<T>> done) {
+        Supplier<String> what, Function<Append, Result<T>> effect, Consumer<Result<T>> done) {
       LogVector[] after = {LogVector.NONE};
+      Append append =
+          (group, needs, entry) -> {
+            cuts.beforeEntry(group);
+            after[0] = after[0].merge(logs.get(group).append(needs, entry));
+          };
       writes.run(
           what,
           writeNanos(),
-          () -> {
-            if (cuts.paused()) {
-              return new Result.Failed<T>("the tables are locked");
-            }
-            cuts.beforeEntry(group);
-            after[0] = logs.get(group).append(needs, entry);
-            return effect.get();
-          },
+          () ->
+              cuts.paused() ? new Result.Failed<T>("the tables are locked") : effect.apply(append),
           result -> {
             if (result instanceof Result.Ok) {
               see(after[0]);
@@ -475,7 +568,11 @@ public final class SimStore {
     @Override
     public void check(int group, Commit commit, Consumer<Result<int[]>> done) {
       Commit sent = new Commit(commit.bytes().clone());
-      reads.run(() -> "check" + TraceText.commit(sent), 0, () -> tables.check(group, sent), done);
+      reads.run(
+          () -> "check" + TraceText.commit(sent),
+          0,
+          () -> routed(group, sent, tables::check),
+          done);
     }
 
     @Override

@@ -15,6 +15,12 @@ public final class World {
   /** Nanoseconds in a millisecond. */
   public static final long MS = 1_000_000;
 
+  /** In the world of a seed that has this bit, the regions' stores add groups. */
+  public static final long GROWING = 1L << 40;
+
+  /** A backup begins again whenever groups are listed, and does so only a few times. */
+  private static final int GROWTH_GAP_MS = 5000;
+
   /** More turns than this at one instant mean that some task resubmits itself for ever. */
   private static final int MAX_TURNS_AT_ONCE = 5_000_000;
 
@@ -49,6 +55,8 @@ public final class World {
   private final SplittableRandom random;
   private final SplittableRandom ids;
   private final Map<String, Long> counters = new TreeMap<>();
+  private final boolean growing;
+  private long nextGrowthMs;
   private @Nullable Consumer<String> trace;
   private long nanos;
   private long scheduled;
@@ -59,6 +67,22 @@ public final class World {
   public World(long seed) {
     random = new SplittableRandom(seed);
     ids = new SplittableRandom(seed).split();
+    growing = seed > 0 && (seed & GROWING) != 0;
+  }
+
+  public boolean storesGrow() {
+    return growing;
+  }
+
+  /** Whether a store may double its groups now. If so, no other may for a while. */
+  public boolean takeTurnToGrow() {
+    boolean free = millis() >= nextGrowthMs;
+    nextGrowthMs = free ? millis() + GROWTH_GAP_MS : nextGrowthMs;
+    return free;
+  }
+
+  public void stopGrowth() {
+    nextGrowthMs = Long.MAX_VALUE;
   }
 
   public long nanos() {

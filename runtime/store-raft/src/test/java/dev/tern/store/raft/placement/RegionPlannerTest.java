@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.core.port.Address;
 import dev.tern.store.raft.config.StoreSettings.Node;
+import dev.tern.store.raft.wire.GroupLedger;
 import dev.tern.store.raft.wire.GroupView;
 import dev.tern.store.raft.wire.PlacementPlan;
 import dev.tern.store.raft.wire.StoreMessage.Report;
@@ -240,7 +241,7 @@ class RegionPlannerTest {
   }
 
   @Test
-  void butNotWhileThatNodeIsSlow() {
+  void aSlowLeaderGoesWhenItsShardsDoAndIsNotGivenTheGroupBack() {
     found(3, 1);
     Node host = live.getLast();
     hosted.put(host, List.of(0));
@@ -248,9 +249,14 @@ class RegionPlannerTest {
 
     slow.add(host.address());
     runSeconds(5);
+    assertThat(groups.getFirst().leader()).isEqualTo(host.address());
+
+    hosted.clear();
+    runSeconds(2);
+    hosted.put(host, List.of(0));
+    runSeconds(5);
 
     assertThat(groups.getFirst().leader()).isNotEqualTo(host.address());
-    assertThat(lastPlans).allMatch(it -> it.successor() == null);
   }
 
   private void found(int nodes, int count) {
@@ -277,6 +283,8 @@ class RegionPlannerTest {
                 slow.contains(node.address()) ? 20_000 : 200,
                 led,
                 hosted.getOrDefault(node, List.of()),
+                0,
+                GroupLedger.of(0),
                 0),
             nowMs);
       }
