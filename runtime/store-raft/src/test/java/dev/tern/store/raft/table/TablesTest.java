@@ -128,8 +128,8 @@ class TablesTest {
     try (Tables tables = open(WritePath.FOLDED, "live")) {
       for (int index = 1; index <= 200; index++) {
         String key = new Random(index).longs(20).boxed().toList().toString();
-        apply(tables, 2 * index - 1, new Write(Operation.PUT, key, "v"));
-        apply(tables, 2 * index, new Write(Operation.DELETE, key, ""));
+        apply(tables, 2L * index - 1, new Write(Operation.PUT, key, "v"));
+        apply(tables, 2L * index, new Write(Operation.DELETE, key, ""));
       }
       tables.flush();
 
