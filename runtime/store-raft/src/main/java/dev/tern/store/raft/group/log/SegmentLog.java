@@ -410,7 +410,7 @@ public final class SegmentLog implements LogStorage, Closeable {
   private Segment startSegment() throws IOException {
     while (!segments.isEmpty() && mayDrop(segments.firstEntry().getValue())) {
       Segment old = segments.pollFirstEntry().getValue();
-      earlierBytes -= segments.isEmpty() ? 0 : old.usedBytes();
+      measureEarlier();
       rosters.headMap(old.nextIndex()).clear();
       old.close();
       if (old.firstIndex < freshFromIndex) {
