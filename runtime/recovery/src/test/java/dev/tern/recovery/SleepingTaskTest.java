@@ -72,6 +72,24 @@ final class SleepingTaskTest {
   }
 
   @Test
+  void aLazyReminderThatMayHaveRunSinceRunsAgainButSendsNothing() {
+    drill.call("south", CoinJarRef.Requests.tithe("dee", "cy", 100).withMoveHere());
+    BackupFolder backup = drill.backUp(folder);
+    drill.world.runForMs(100_000);
+    assertThat(tags(drill, "dee")).containsExactly(-1);
+
+    restore("south", backup);
+
+    assertThat(tags(drill, "dee")).containsExactly(-1);
+    drill.world.runForMs(5000);
+    assertThat(tags(drill, "cy")).containsExactly(0, 1);
+    drill.world.runForMs(100_000);
+    assertThat(tags(drill, "dee")).containsExactly(-1, -1);
+    drill.world.runForMs(5000);
+    assertThat(tags(drill, "cy")).containsExactly(0, 1, 1);
+  }
+
+  @Test
   void anErasureEndsIt() {
     drill.erase(CoinJarType.INSTANCE, "ana");
     drill.world.runForMs(SLEEP_S * 1000);

@@ -33,12 +33,56 @@ public sealed interface Recurrence {
   }
 
   /**
+   * The same times, but it wakes nobody: it runs before its actor's next call or letter, once for
+   * all the times that have passed. At a multi-instance actor it is on time instead, since a copy
+   * answers without its owner.
+   */
+  default Recurrence lazily() {
+    return new Deferred(times(), Deferred.FOR_EVER);
+  }
+
+  /**
+   * The same times, but each actor is woken at a moment of its own within so long after them. It
+   * still runs before any call or letter that comes sooner.
+   */
+  default Recurrence spreadOver(Duration time) {
+    if (time.isNegative() || time.compareTo(Deferred.FOR_EVER) >= 0) {
+      throw new IllegalArgumentException("a spread lasts from 0 to a hundred years");
+    }
+    return new Deferred(times(), time);
+  }
+
+  /** This, without {@link #lazily} or {@link #spreadOver}. */
+  default Recurrence times() {
+    return this;
+  }
+
+  /**
    * The first of its times after {@code now}. A time of day that a change of clocks repeats comes
    * once, and one that it skips comes later by the length of the gap.
    *
    * @param last when it was set, or last due
    */
   Instant next(Instant last, Instant now);
+
+  /** See {@link #lazily} and {@link #spreadOver}. The spread is cut to whole seconds. */
+  record Deferred(Recurrence times, Duration spread) implements Recurrence {
+    private static final Duration FOR_EVER = Duration.ofDays(100 * 365);
+
+    public Deferred {
+      times = times.times();
+      spread = spread.withNanos(0);
+    }
+
+    public boolean isLazy() {
+      return spread.compareTo(FOR_EVER) >= 0;
+    }
+
+    @Override
+    public Instant next(Instant last, Instant now) {
+      return times.next(last, now);
+    }
+  }
 
   /** See {@link #every}. The period is cut to whole milliseconds. */
   record FixedRate(Duration period) implements Recurrence {

@@ -35,6 +35,13 @@ public interface UpdateContext extends Context {
    */
   void startTimer(String name, Duration delay, Letter letter);
 
+  /**
+   * A new key that nobody can foresee, and that is the same if the update runs again. It names the
+   * region of a single-instance actor, so that using it needs no other. A multi-instance actor's
+   * copies must agree, so there it names the region of the actor's own key, if that was minted.
+   */
+  String mintKey();
+
   /** Drops the reminder or timer of this name, if there is one. */
   void cancel(String name);
 

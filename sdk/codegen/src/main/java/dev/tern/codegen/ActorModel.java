@@ -52,7 +52,7 @@ record ActorModel(
     }
   }
 
-  record Parameter(String name, ValueType type) {}
+  record Parameter(String name, ValueType type, boolean added) {}
 
   static String constantCase(String camelCase) {
     return camelCase.replaceAll("([a-z0-9])([A-Z])", "$1_$2").toUpperCase(Locale.ROOT);

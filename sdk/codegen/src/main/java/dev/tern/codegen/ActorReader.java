@@ -2,6 +2,7 @@ package dev.tern.codegen;
 
 import com.sun.source.util.Trees;
 import dev.tern.api.Actor;
+import dev.tern.api.Added;
 import dev.tern.api.Context;
 import dev.tern.api.Instances;
 import dev.tern.api.Internal;
@@ -226,7 +227,10 @@ final class ActorReader {
             "Its one context is a " + context.getSimpleName() + ", as the first parameter");
       } else {
         parameters.add(
-            new ActorModel.Parameter(parameter.getSimpleName().toString(), types.read(parameter)));
+            new ActorModel.Parameter(
+                parameter.getSimpleName().toString(),
+                types.read(parameter),
+                isAdded(parameter, kind, parameters)));
       }
     }
     String javadoc = environment.getElementUtils().getDocComment(method);
@@ -242,6 +246,23 @@ final class ActorReader {
         parameters,
         result(method, kind),
         javadoc == null ? "" : javadoc);
+  }
+
+  private boolean isAdded(VariableElement parameter, Kind kind, List<ActorModel.Parameter> before) {
+    boolean added = parameter.getAnnotation(Added.class) != null;
+    boolean isOptional = is(environment.getTypeUtils().erasure(parameter.asType()), Optional.class);
+    if (added && (kind == Kind.QUERY || !isOptional)) {
+      mistakes.report(
+          parameter,
+          "Only an Optional parameter of an update or a task can be @Added",
+          "Make it an Optional, or add a method of another name");
+    } else if (!added && before.stream().anyMatch(ActorModel.Parameter::added)) {
+      mistakes.report(
+          parameter,
+          parameter.getSimpleName() + " follows a parameter that is @Added",
+          "Put those that were added last, in the order that they came");
+    }
+    return added;
   }
 
   private boolean survivesRegion(ExecutableElement method, Kind kind) {

@@ -18,6 +18,7 @@ import dev.tern.api.TaskContext;
 import dev.tern.api.UpdateContext;
 import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.ActorType;
+import dev.tern.api.spi.AddedArguments;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
@@ -30,6 +31,7 @@ import dev.tern.codegen.ActorModel.Method;
 import dev.tern.codegen.ActorModel.Parameter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
@@ -105,10 +107,11 @@ final class TypeWriter {
             .map(
                 each ->
                     CodeBlock.of(
-                        "new $T($S, $L.shape())",
+                        "new $T($S, $L.shape(), $L)",
                         ActorMethod.Parameter.class,
                         each.name(),
-                        constants.codec(each.type())))
+                        constants.codec(each.type()),
+                        each.added()))
             .collect(CodeBlock.joining(",$W"));
     TypeName type = generic(TypedMethod.class, method.result().boxed());
     return FieldSpec.builder(type, method.constant(), PUBLIC, STATIC, FINAL)
@@ -299,11 +302,21 @@ final class TypeWriter {
     }
     for (Parameter each : method.parameters()) {
       CodeBlock local = CodeBlock.of("$LArgument", each.name());
+      CodeBlock read = CodeBlock.of("$L.read(arguments, 0)", constants.codec(each.type()));
       dispatch.addStatement(
-          "$T $L = $L.read(arguments, 0)", each.type().java(), local, constants.codec(each.type()));
+          "$T $L = $L",
+          each.type().java(),
+          local,
+          each.added()
+              ? CodeBlock.of(
+                  "$T.follows(arguments) ? $L : $T.empty()",
+                  AddedArguments.class,
+                  read,
+                  Optional.class)
+              : read);
       arguments.add(local);
     }
-    dispatch.addStatement("arguments.expectEnd()");
+    dispatch.addStatement("$T.expectEnd(arguments)", AddedArguments.class);
     if (method.kind() != ActorMethod.Kind.QUERY && !method.parameters().isEmpty()) {
       dispatch.addStatement("$T.requireSameFields(arguments)", UnknownFields.class);
     }
@@ -325,8 +338,18 @@ final class TypeWriter {
       return encoder.addStatement("return new byte[0]").build();
     }
     encoder.addStatement("$T out = new $T()", Output.class, Output.class);
-    for (Parameter each : method.parameters()) {
+    List<Parameter> all = method.parameters();
+    for (Parameter each : all) {
       String name = each.name() + "Argument";
+      if (each.added()) {
+        CodeBlock restAreEmpty =
+            all.subList(all.indexOf(each), all.size()).stream()
+                .map(it -> CodeBlock.of("$T.empty().equals($LArgument)", Optional.class, it.name()))
+                .collect(CodeBlock.joining("$W&& "));
+        encoder
+            .addStatement("if ($L) return out.toBytes()", restAreEmpty)
+            .addStatement("$T.begin(out)", AddedArguments.class);
+      }
       encoder
           .addParameter(each.type().java(), name)
           .addStatement("$L.write($L, out, 0)", constants.codec(each.type()), name);

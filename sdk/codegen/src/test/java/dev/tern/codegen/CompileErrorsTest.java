@@ -19,6 +19,8 @@ class CompileErrorsTest {
       delimiter = '|',
       textBlock =
           """
+          @Update void a(@Added String b) {} | Only an Optional parameter
+          @Update void a(@Added Optional<String> b, int c) {} | follows a parameter that is @Added
           @Query @Presence(joined = "a", left = "b") void q(int n) {} @Update void a(int n) {} @Update void b() {} | an @Internal @Update of that name
           Object thing;                                       | Use a primitive or its box
           java.net.URI home;                                    | cannot encode java.net.URI, used by home

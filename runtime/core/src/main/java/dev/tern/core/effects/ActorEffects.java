@@ -123,7 +123,7 @@ public final class ActorEffects {
     this.room =
         new TimerRoom(shard.host().budgets().ticking(), activation, isHosted ? type : null, seat);
     this.waiting = new WaitingRoom(shard.host(), activation, room::weigh, mailbag::triedAll);
-    this.agenda = new Reminders(post, id, room, this::remindersAreDue);
+    this.agenda = new Reminders(post, type, id, room, this::remindersAreDue);
     this.expiry = new ActorExpiry(shard, type, id, agenda);
     this.timers = new ActorTimers(shard, activation, this::want);
     this.leases = new PresenceLeases(post, type, id, agenda);

@@ -133,11 +133,13 @@ final class CalendarTimes {
   }
 
   private static boolean isOfCalendar(Reminder it) {
-    return it.schedule() != null && !(it.schedule() instanceof Recurrence.FixedRate);
+    return it.schedule() != null && !(it.schedule().times() instanceof Recurrence.FixedRate);
   }
 
   private static boolean haveOneSchedule(Reminder one, Reminder other) {
-    return Objects.equals(one.schedule(), other.schedule());
+    return Objects.requireNonNull(one.schedule())
+        .times()
+        .equals(Objects.requireNonNull(other.schedule()).times());
   }
 
   private static boolean isTimeOf(Reminder it, long timeMs) {

@@ -34,6 +34,9 @@ record OwnLetters(
   /** The same, for those that were due when the alarm rang. */
   private static final int OVERDUE_FIRINGS_A_TURN = 1024;
 
+  /** Sets their numbers apart from those of letters, so that no two turns mint one key. */
+  private static final long OWN_TURNS = 1L << 62;
+
   private static final int TRY_AGAIN_MS = 5000;
 
   /** How long ago an update may have run that is repeated after the restore of one actor. */
@@ -86,8 +89,9 @@ record OwnLetters(
   }
 
   /**
-   * See {@link ActorEffects#doubt}. What repeats goes on from its next time. A deletion and the end
-   * of a presence still happen, but keep their letters back. A task wakes, and is listed.
+   * See {@link ActorEffects#doubt}. What repeats goes on from its next time. What is deferred, a
+   * deletion and the end of a presence still happen, but keep their letters back. A task wakes, and
+   * is listed.
    */
   void doubtOverdue() {
     long nowMs = wallMs();
@@ -104,6 +108,8 @@ record OwnLetters(
                 ? shard.clock().nowMs() - (nowMs - it.dueMs())
                 : it.termEndMs();
         agenda.add(new Reminder(it.name(), it.dueMs(), ranOutMs, repeated));
+      } else if (it.isDeferred()) {
+        agenda.add(it.with(Send.Doubt.REPEATED));
       } else if (!it.isTick()) {
         useUp(it);
         mailbag.rejected(it.letter(), DeadLetter.Cause.RESTORED);
@@ -160,7 +166,7 @@ record OwnLetters(
     if (due.schedule() == null) {
       agenda.cancel(due.name());
     } else {
-      agenda.add(due.nextAfter(wallMs()).in(Reminder.Phase.USUAL));
+      agenda.add(due.nextAfter(wallMs()).in(Reminder.Phase.USUAL).with(Send.Doubt.NONE));
     }
   }
 
@@ -216,7 +222,7 @@ record OwnLetters(
     long roomBytes = ActorEffects.UTMOST_ROOM_BYTES - effects.weightBytes();
     return new LetterRunner.Turn(
         id,
-        seat.live().version(),
+        OWN_TURNS | seat.live().version(),
         own.method(),
         own.arguments(),
         own.player(),
@@ -226,6 +232,9 @@ record OwnLetters(
 
   /** The term of a lease says when it ran out, if the restore of its region found it overdue. */
   private long mayHaveRunAgoMs(Reminder due) {
+    if (due.isDeferred()) {
+      return wallMs() - due.dueMs();
+    }
     return due.termEndMs() == Reminder.NO_TERM
         ? ONLY_THE_STATE_WENT_BACK
         : shard.clock().nowMs() - due.termEndMs();

@@ -18,7 +18,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ReminderIndex {
   /** About thirty actors, which are woken together. */
-  private static final int PAGE_BYTES = 1 << 10;
+  static final int PAGE_BYTES = 1 << 10;
+
+  /** So many alarms of one millisecond are no chance. Each shard of the region has as many. */
+  private static final int LEAST_CROWD = 4;
 
   /** Bounds the reads of a shard whose alarms lie close together. */
   private static final int LEAST_GAP_MS = 100;
@@ -34,7 +37,7 @@ public final class ReminderIndex {
    */
   private static final int UNSAVED_CLOCK_S = 120;
 
-  private static final long NEVER = Long.MAX_VALUE;
+  static final long NEVER = Long.MAX_VALUE;
 
   /** Wakes an actor, which must then move or clear its alarm. */
   public interface Bell {
@@ -59,12 +62,17 @@ public final class ReminderIndex {
   private final Loop loop;
   private final Bell bell;
   private final MisdatedAlarms misdated;
+  private final CrowdedAlarms crowded;
   private final long openedAtMs;
 
   /** No confirmed alarm is earlier, except those that the sweep under way is yet to reach. */
   private long earliestMs = NEVER;
 
   private boolean sweeping;
+
+  /** How far that sweep has come. A new owner's starts at 0. */
+  private long sweptToMs = NEVER;
+
   private long restUntilMs = Long.MIN_VALUE;
   private Loop.@Nullable Timer sleep;
 
@@ -74,11 +82,21 @@ public final class ReminderIndex {
     this.bell = bell;
     this.openedAtMs = loop.millis();
     this.misdated = new MisdatedAlarms(shard, bell);
+    this.crowded = new CrowdedAlarms(shard, bell);
   }
 
   /** Looks for the alarms that earlier owners set. */
   public void resume() {
     shard.schedule(FIRST_LOOK_MS + loop.random().nextInt(FIRST_LOOK_MS), () -> expect(0));
+  }
+
+  /** The time of the earliest alarm that is known of, and has yet to be heard. */
+  public long firstMs() {
+    return Math.min(crowded.firstMs(), Math.min(known(earliestMs), known(sweptToMs)));
+  }
+
+  private static long known(long timeMs) {
+    return timeMs == 0 ? NEVER : timeMs;
   }
 
   /** For how long this host has had the shard. */
@@ -125,6 +143,7 @@ public final class ReminderIndex {
     }
     byte[] from = StoreKeys.alarms(earliestMs);
     sweeping = true;
+    sweptToMs = earliestMs;
     earliestMs = NEVER;
     sweep(from);
   }
@@ -149,6 +168,14 @@ public final class ReminderIndex {
     if (due.size() < keys.size()) {
       expect(StoreKeys.timeOfAlarm(keys.get(due.size())));
     }
+    if (!due.isEmpty()) {
+      sweptToMs = StoreKeys.timeOfAlarm(due.getFirst());
+    }
+    if (due.size() >= LEAST_CROWD && StoreKeys.timeOfAlarm(due.get(LEAST_CROWD - 1)) == sweptToMs) {
+      crowded.add(sweptToMs);
+      sweep(StoreKeys.alarms(sweptToMs + 1));
+      return;
+    }
     Runnable next =
         due.size() == keys.size() && page.more()
             ? () -> shard.afterCommit(() -> goOnAfter(page.entries().getLast().key()))
@@ -168,6 +195,7 @@ public final class ReminderIndex {
 
   private void endSweep() {
     sweeping = false;
+    sweptToMs = NEVER;
     restUntilMs = loop.millis() + LEAST_GAP_MS;
     sleep();
   }

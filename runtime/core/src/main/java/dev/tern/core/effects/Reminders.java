@@ -1,6 +1,8 @@
 package dev.tern.core.effects;
 
+import dev.tern.api.Instances;
 import dev.tern.api.Recurrence;
+import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
@@ -44,6 +46,7 @@ final class Reminders {
   private final CalendarTimes calendar = new CalendarTimes();
   private final ReminderIndex alarms;
   private final ActorId id;
+  private final Deferral deferral;
   private final Map<String, Reminder> byName = new HashMap<>();
   private final TreeSet<Reminder> byTime =
       new TreeSet<>(Comparator.comparingLong(Reminder::dueMs).thenComparing(Reminder::name));
@@ -60,13 +63,19 @@ final class Reminders {
   private long timerMs = NO_ALARM;
   private long alarmMs = NO_ALARM;
   private long weightBytes;
+  private int deferredCount;
+
+  /** Those that are due could not run, and are not tried before this. */
+  private long putOffUntilMs;
+
   private long lookedAtClockMs = Long.MAX_VALUE;
 
   /** Of those added since the alarm was set. Older ones may be overdue, and wait for the alarm. */
   private long earliestAddedMs = Long.MAX_VALUE;
 
   /** {@code onDue} is to the timer what its ringing is to an alarm. */
-  Reminders(EffectsContext post, ActorId id, TimerRoom room, Runnable onDue) {
+  Reminders(EffectsContext post, ActorType<?> type, ActorId id, TimerRoom room, Runnable onDue) {
+    this.deferral = new Deferral(id, type.instances() == Instances.MULTI);
     this.room = room;
     this.onDue = onDue;
     this.shard = post.shard();
@@ -152,6 +161,7 @@ final class Reminders {
     }
     earliestAddedMs = Math.min(earliestAddedMs, reminder.dueMs());
     weightBytes += reminder.weightBytes();
+    deferredCount += reminder.isDeferred() ? 1 : 0;
   }
 
   void cancel(String name) {
@@ -169,6 +179,7 @@ final class Reminders {
       repeating.remove(name);
       leases.remove(name);
       weightBytes -= reminder.weightBytes();
+      deferredCount -= reminder.isDeferred() ? 1 : 0;
     }
   }
 
@@ -179,6 +190,7 @@ final class Reminders {
     repeating.clear();
     leases.clear();
     calendar.clear();
+    deferredCount = 0;
     weightBytes = 0;
   }
 
@@ -193,18 +205,24 @@ final class Reminders {
 
   /**
    * The time of the earliest reminder that waits only for its alarm or timer to be heard, or {@link
-   * #NONE_OVERDUE}. One that could not run has put its alarm off.
+   * #NONE_OVERDUE}. One that could not run has put its alarm off. One that is deferred waits for no
+   * alarm.
    */
   long overdueSinceMs(boolean ticksToo) {
     if (byTime.isEmpty()) {
       return NONE_OVERDUE;
     }
     long nowMs = shard.host().regionClock().nowMs();
-    if ((runsOnTimer() ? timerMs : alarmMs) > nowMs) {
+    boolean hasRung = (runsOnTimer() ? timerMs : alarmMs) <= nowMs;
+    if (deferredCount == 0 ? !hasRung : nowMs < putOffUntilMs) {
       return NONE_OVERDUE;
     }
+    if (deferredCount > 0
+        && repeating.values().stream().anyMatch(it -> deferral.isMisdated(it, nowMs))) {
+      return nowMs;
+    }
     Reminder due = dueAfter(null, nowMs);
-    while (due != null && due.isTick() && !ticksToo) {
+    while (due != null && ((due.isTick() && !ticksToo) || !(hasRung || due.isDeferred()))) {
       due = dueAfter(due, nowMs);
     }
     return due == null ? NONE_OVERDUE : due.dueMs();
@@ -227,6 +245,7 @@ final class Reminders {
 
   /** Sets the alarm for the earliest reminder, but no sooner than a time. */
   void resetAlarm(long notBeforeMs) {
+    putOffUntilMs = notBeforeMs;
     clearAlarm();
     if (!repeating.isEmpty()) {
       pullBackRepeating(shard.host().regionClock().nowMs());
@@ -236,7 +255,7 @@ final class Reminders {
     }
     if (!ticks.isEmpty() && room.claim()) {
       startTimer(Math.max(byTime.first().dueMs(), notBeforeMs));
-    } else if (!byTime.isEmpty() && byTime.first().phase() != Reminder.Phase.HELD) {
+    } else if (firstAlarmMs() != Deferral.NEVER) {
       if (!ticks.isEmpty()) {
         pullBackTicks(shard.host().regionClock().nowMs());
         shard.host().stats().add(HostStats.Event.TICK_PUT_AWAY);
@@ -248,16 +267,16 @@ final class Reminders {
   }
 
   private long firstAlarmMs() {
-    long firstMs = Long.MAX_VALUE;
+    long firstMs = Deferral.NEVER;
     for (Reminder it : byTime) {
-      if (it.dueMs() >= firstMs) {
+      if (it.dueMs() >= firstMs || it.phase() == Reminder.Phase.HELD) {
         break;
       }
       long lateMs =
           it.schedule() instanceof Recurrence.FixedRate(Duration period)
               ? Math.max(0, SHORTEST_ALARM_PERIOD_MS - period.toMillis())
               : 0;
-      firstMs = Math.min(firstMs, it.dueMs() + lateMs);
+      firstMs = Math.min(firstMs, deferral.alarmMsOf(it, it.dueMs() + lateMs));
     }
     return firstMs;
   }

@@ -30,6 +30,7 @@ import dev.tern.core.schema.Catalog;
 import dev.tern.core.schema.Schema;
 import dev.tern.core.shard.CircuitBreaker;
 import dev.tern.core.shard.CopyMemory;
+import dev.tern.core.shard.CrowdPacer;
 import dev.tern.core.shard.EffectTimeSlice;
 import dev.tern.core.shard.HostContext;
 import dev.tern.core.shard.HostStats;
@@ -132,6 +133,7 @@ public final class Host implements ShardHost {
             new WakePacer(loop, budgets.waking(), memory / 2),
             new WakePacer(loop, budgets.retrying(), memory / 2),
             new WakePacer(loop, budgets.sequencers(), memory / 2).neverStarved(),
+            new CrowdPacer(loop, stats),
             new Output(4096),
             settings.leaseMs(),
             settings.thresholds());
@@ -271,6 +273,16 @@ public final class Host implements ShardHost {
         .sorted(Map.Entry.comparingByKey())
         .limit(most)
         .toList();
+  }
+
+  /** For how long the first of this host's actors should have been woken for a reminder. */
+  public long remindersOverdueMs() {
+    return Math.max(0, -slots.serving().mapToLong(OpenShard::firstAlarmInMs).min().orElse(0));
+  }
+
+  /** For how long no actor here has anything to do, unless it is called. */
+  public long idleForMs() {
+    return Math.max(0, slots.serving().mapToLong(OpenShard::idleForMs).min().orElse(0));
   }
 
   public long stuckTaskCount() {

@@ -160,6 +160,19 @@ final class OpenShard {
     return ownership.deadLetters();
   }
 
+  /** Negative if it is overdue. */
+  long firstAlarmInMs() {
+    return ownership.alarms().firstMs() - shard.host().regionClock().nowMs();
+  }
+
+  long idleForMs() {
+    boolean busy =
+        !homes.active().isEmpty()
+            || !copies.active().isEmpty()
+            || (topics != null && !topics.isEmpty());
+    return busy ? 0 : Math.min(firstAlarmInMs(), tasks.nextRunInMs());
+  }
+
   TaskFinisher tasks() {
     return tasks;
   }

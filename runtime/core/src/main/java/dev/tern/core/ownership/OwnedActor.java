@@ -444,6 +444,9 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
   private LiveState instantiate(byte[] state, long atVersion) {
     LiveState made = shard.host().instantiate(type, id, state, atVersion);
     made.setFloors(floors());
+    if (sequencer == null) {
+      made.mintKeysIn(shard.host().cluster().region());
+    }
     return made;
   }
 

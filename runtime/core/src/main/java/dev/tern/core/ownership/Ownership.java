@@ -92,6 +92,10 @@ public final class Ownership {
     return post.holds();
   }
 
+  public ReminderIndex alarms() {
+    return post.alarms();
+  }
+
   public DeadLetterIndex deadLetters() {
     return post.deadLetters();
   }

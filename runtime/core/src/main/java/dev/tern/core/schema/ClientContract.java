@@ -57,7 +57,10 @@ public final class ClientContract {
             (name, old) -> {
               if (!(next.get(name) instanceof Method now && now.kind == old.kind)) {
                 breaks.add("call " + name + ", which this build lacks");
-              } else if (now.parameters.size() != old.parameters.size()) {
+              } else if (now.parameters.size() < old.parameters.size()
+                  || !now.parameters.stream()
+                      .skip(old.parameters.size())
+                      .allMatch(Parameter::added)) {
                 breaks.add("call " + name + " with another number of arguments");
               } else {
                 compare(name, old, now, breaks);

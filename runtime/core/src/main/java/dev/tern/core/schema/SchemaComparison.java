@@ -210,16 +210,21 @@ final class SchemaComparison {
   private void compareParameters(
       String path, String kind, List<Parameter> old, List<Parameter> now) {
     List<String> oldNames = old.stream().map(Parameter::name).toList();
-    boolean same = old.size() == now.size();
+    boolean same =
+        old.size() <= now.size() && now.stream().skip(old.size()).allMatch(Parameter::added);
     for (int i = 0; same && i < old.size(); i++) {
       int wasAt = oldNames.indexOf(now.get(i).name());
-      same = (wasAt == i || wasAt < 0) && fits(old.get(i).shape(), now.get(i).shape(), false);
+      same =
+          (wasAt == i || wasAt < 0)
+              && old.get(i).added() == now.get(i).added()
+              && fits(old.get(i).shape(), now.get(i).shape(), false);
     }
     if (!same) {
       stranded(
           "Old callers and stored calls may hold arguments for %s(%s), and this build takes (%s)"
               .formatted(path, describe(old), describe(now)),
-          "Keep its parameters as they were, and add %s of another name".formatted(kind));
+          "Keep its parameters as they were. Mark a new last one @Added, or add %s of another name"
+              .formatted(kind));
       return;
     }
     for (int i = 0; i < old.size(); i++) {
@@ -506,7 +511,7 @@ final class SchemaComparison {
 
   private static String describe(List<Parameter> parameters) {
     return parameters.stream()
-        .map(it -> it.shape().describe() + " " + it.name())
+        .map(it -> (it.added() ? "@Added " : "") + it.shape().describe() + " " + it.name())
         .collect(Collectors.joining(", "));
   }
 

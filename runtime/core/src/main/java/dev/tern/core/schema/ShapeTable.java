@@ -17,6 +17,9 @@ import java.util.Map;
  * number after that, since it may lead back to itself.
  */
 final class ShapeTable {
+  /** Starts the stored name of a parameter that was added. No name in Java has it. */
+  private static final String ADDED = "+";
+
   private enum Kind {
     PRIMITIVE,
     SCALAR,
@@ -69,11 +72,17 @@ final class ShapeTable {
   }
 
   void writeParameters(List<Parameter> parameters, Output out) {
-    out.writeList(parameters, (it, _) -> write(it.shape(), out.writeString(it.name())));
+    out.writeList(
+        parameters,
+        (it, _) -> write(it.shape(), out.writeString((it.added() ? ADDED : "") + it.name())));
   }
 
   List<Parameter> readParameters(Input in) {
-    return in.readList(_ -> new Parameter(in.readString(), read(in)));
+    return in.readList(
+        _ -> {
+          String name = in.readString();
+          return new Parameter(name.replace(ADDED, ""), read(in), name.startsWith(ADDED));
+        });
   }
 
   void write(Shape shape, Output out) {

@@ -115,7 +115,9 @@ final class CommitPacer {
   /** Notes what a request carried, and whether the lane had nothing else when it was answered. */
   void answered(int shards, int outputs, boolean laneIdle) {
     boolean lone = laneIdle && shards == 1 && outputs <= OUTPUTS_OF_ONE_CALL;
-    points = Math.clamp(points + (lone ? 1 : -OVERLAP_POINTS), 0, MOST_POINTS);
+    if (lone || !host.crowds().isGivingWay()) {
+      points = Math.clamp(points + (lone ? 1 : -OVERLAP_POINTS), 0, MOST_POINTS);
+    }
     host.loop().releaseAnswers();
   }
 

@@ -57,6 +57,7 @@ public record HostContext(
     WakePacer wakes,
     WakePacer retries,
     WakePacer sequencerWakes,
+    CrowdPacer crowds,
     Output scratch,
     long leaseMs,
     HostThresholds thresholds) {

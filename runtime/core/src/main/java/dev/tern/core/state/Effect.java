@@ -246,6 +246,15 @@ public sealed interface Effect {
           && period.toMillis() < SHORTEST_SLEEP_MS;
     }
 
+    /** Whether it may wait for its actor's next call, for a while or for ever. */
+    public boolean isDeferred() {
+      return schedule instanceof Recurrence.Deferred;
+    }
+
+    public Reminder with(Send.Doubt doubt) {
+      return new Reminder(name, dueMs, termEndMs, letter.with(doubt), schedule, lackedZone, phase);
+    }
+
     /** This reminder, which repeats, at the first of its times after one. */
     public Reminder nextAfter(long wallMs) {
       Instant next =

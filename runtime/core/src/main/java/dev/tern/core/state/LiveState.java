@@ -105,6 +105,11 @@ public final class LiveState {
     context.setFloors(floors);
   }
 
+  /** The same, for the region that the keys of a single-instance actor's updates are to name. */
+  public void mintKeysIn(int region) {
+    context.birthRegion = region;
+  }
+
   /** Stops sharing the scratch buffer, so that this object can be lent to another thread. */
   public void useOwnScratch() {
     object.useOwnScratch();

@@ -36,6 +36,8 @@ final class RecurrenceCodec {
     switch (schedule) {
       case Recurrence.FixedRate(Duration period) ->
           out.writeByte(0).writeVarLong(period.toMillis());
+      case Recurrence.Deferred(Recurrence times, Duration spread) ->
+          write(times, lackedZone, out.writeByte(3).writeVarLong(spread.toSeconds()));
       case Recurrence.Weekly(Set<DayOfWeek> days, LocalTime time, ZoneId zone) -> {
         out.writeByte(1).writeList(EnumSet.copyOf(days), (day, _) -> out.writeByte(day.getValue()));
         write(time, Objects.requireNonNullElse(lackedZone, zone.getId()), out);
@@ -60,6 +62,11 @@ final class RecurrenceCodec {
         int day = in.readByte();
         LocalTime time = readTime(in);
         yield inZone(in.readString(), dueMs, zone -> Recurrence.monthly(day, time, zone));
+      }
+      case 3 -> {
+        Duration spread = Duration.ofSeconds(in.readVarLong());
+        Stored plain = read(in, dueMs);
+        yield new Stored(new Recurrence.Deferred(plain.schedule(), spread), plain.lackedZone());
       }
       default -> throw new Malformed("this is no schedule");
     };

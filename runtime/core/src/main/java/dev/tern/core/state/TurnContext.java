@@ -9,6 +9,7 @@ import dev.tern.api.spi.Utf8;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
 import dev.tern.core.Limits;
+import dev.tern.core.SecretRandom;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -35,6 +36,11 @@ final class TurnContext implements UpdateContext, EventFloor {
   private @Nullable RandomGenerator random;
   private @Nullable List<Effect> effects;
   private int effectBytes;
+  private int mintedKeys;
+
+  /** Of the keys that it mints, or 0 for none. */
+  int birthRegion;
+
   private boolean deletes;
   private boolean clears;
 
@@ -55,6 +61,7 @@ final class TurnContext implements UpdateContext, EventFloor {
   TurnContext(ActorId id, long secret) {
     this.id = id;
     this.secret = secret;
+    this.birthRegion = id.birthRegion();
   }
 
   void begin(RecordedUpdate turn, boolean updating) {
@@ -64,6 +71,7 @@ final class TurnContext implements UpdateContext, EventFloor {
     random = null;
     effects = null;
     effectBytes = 0;
+    mintedKeys = 0;
     deletes = false;
     clears = false;
     tainted = true;
@@ -155,15 +163,27 @@ final class TurnContext implements UpdateContext, EventFloor {
   @Override
   public RandomGenerator random() {
     if (random == null) {
-      // A call's id is unique only within its actor, and a player knows all but the secret.
-      Output seed = new Output().writeLong(secret).writeBytes(id.bytes()).writeLong(wallMs);
-      turn.id().write(seed);
+      Output seed = seed();
       if (!updating && chanceOfQueries != null) {
         seed.writeLong(chanceOfQueries.nextLong());
       }
       random = new SplittableRandom(CallId.digestOf(seed.toBytes()).client());
     }
     return random;
+  }
+
+  @Override
+  public String mintKey() {
+    String key =
+        ActorId.mintKey(birthRegion, new SecretRandom(seed().writeInt(mintedKeys++).toBytes()));
+    return birthRegion == 0 ? key.substring(key.lastIndexOf('~') + 1) : key;
+  }
+
+  /** A call's id is unique only within its actor, and a player knows all but the secret. */
+  private Output seed() {
+    Output seed = new Output().writeLong(secret).writeBytes(id.bytes()).writeLong(wallMs);
+    turn.id().write(seed);
+    return seed;
   }
 
   @Override

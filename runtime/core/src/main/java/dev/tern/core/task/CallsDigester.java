@@ -68,7 +68,9 @@ final class CallsDigester {
       long path = mix(method.type().id(), method.id());
       for (ActorMethod.Parameter parameter : method.parameters()) {
         path = mix(path, 0);
-        calls = mix(calls, hash(parameter.shape(), in, path, calls, 0));
+        if (parameter.isNextIn(in)) {
+          calls = mix(calls, hash(parameter.shape(), in, path, calls, 0));
+        }
       }
     } catch (Malformed _) {
       // The request was made by hand, and its receiver will say what is wrong with it.

@@ -49,7 +49,7 @@ final class EarlierArguments {
     if (method.id() == TradePart.METHOD) {
       out.writeList(in.readList(TradePart::read), (part, _) -> rewrite(part).write(out));
     }
-    method.parameters().forEach(it -> copy(it.shape(), in, out));
+    method.parameters().stream().filter(it -> !it.added()).forEach(it -> copy(it.shape(), in, out));
     return out.writeRaw(in.readRaw(in.remaining())).toBytes();
   }
 

@@ -25,6 +25,9 @@ final class MarkedTask {
   /** Whether a timer or a queue holds it for its next run. */
   boolean scheduled;
 
+  /** When that timer runs out, on the loop's clock. */
+  long scheduledForMs;
+
   private long pauseMs = FIRST_PAUSE_MS;
   private int faults;
   private String lastFault = "";

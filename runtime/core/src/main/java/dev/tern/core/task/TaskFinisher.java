@@ -155,6 +155,15 @@ public final class TaskFinisher implements ResidentTasks {
     running.discard();
   }
 
+  public long nextRunInMs() {
+    long nowMs = shard.host().loop().millis();
+    return marks
+        .all()
+        .mapToLong(it -> it.scheduled ? it.scheduledForMs - nowMs : 0)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
   public int stuckCount() {
     return marks.stuck().size();
   }
@@ -218,6 +227,7 @@ public final class TaskFinisher implements ResidentTasks {
   private void schedule(MarkedTask task, long delayMs) {
     if (!task.scheduled) {
       task.scheduled = true;
+      task.scheduledForMs = shard.host().loop().millis() + delayMs;
       shard.schedule(
           delayMs,
           () -> {

@@ -14,6 +14,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import dev.tern.api.Invalid;
 import dev.tern.api.spi.ActorMethod;
+import dev.tern.api.spi.AddedArguments;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
@@ -60,7 +61,9 @@ public final class JsonCalls {
   public static byte[] arguments(ActorMethod method, JsonNode json) {
     JsonNode given = json.isMissingNode() ? JSON.createArrayNode() : json;
     List<ActorMethod.Parameter> parameters = method.parameters();
-    if (!given.isArray() || given.size() != parameters.size()) {
+    if (!given.isArray()
+        || given.size() > parameters.size()
+        || !parameters.stream().skip(given.size()).allMatch(ActorMethod.Parameter::added)) {
       String expected =
           parameters.stream()
               .map(each -> each.shape().describe() + " " + each.name())
@@ -71,8 +74,15 @@ public final class JsonCalls {
     }
     Output out = new Output();
     EncodingLimit limit = new EncodingLimit(Limits.ARGUMENT_BYTES);
-    for (int i = 0; i < parameters.size(); i++) {
+    int count = given.size();
+    while (count > 0 && parameters.get(count - 1).added() && given.get(count - 1).isNull()) {
+      count--;
+    }
+    for (int i = 0; i < count; i++) {
       ActorMethod.Parameter parameter = parameters.get(i);
+      if (parameter.added()) {
+        AddedArguments.begin(out);
+      }
       new FromJson(parameter.name(), out, limit).write(parameter.shape(), given.get(i));
     }
     return out.toBytes();
@@ -105,7 +115,9 @@ public final class JsonCalls {
     try (JsonGenerator json = JSON.createGenerator(text)) {
       json.writeStartArray();
       for (ActorMethod.Parameter parameter : method.parameters()) {
-        new ToJson(in, json).copy(parameter.shape(), 0);
+        if (parameter.isNextIn(in)) {
+          new ToJson(in, json).copy(parameter.shape(), 0);
+        }
       }
       json.writeEndArray();
     } catch (IOException | Malformed e) {

@@ -54,8 +54,11 @@ public final class OpenApi {
         method.parameters().stream()
             .map(it -> schemas.of(it.shape()).put("title", it.name()))
             .toList();
-    withJson(operation.putObject("requestBody"), JsonSchemas.tuple(arguments))
-        .put("required", !arguments.isEmpty());
+    long needed = method.parameters().stream().filter(it -> !it.added()).count();
+    withJson(
+            operation.putObject("requestBody"),
+            JsonSchemas.tuple(arguments).put("minItems", (int) needed))
+        .put("required", needed > 0);
 
     ObjectNode responses = operation.putObject("responses");
     answer(responses.putObject("200"), schemas.of(method.result()))

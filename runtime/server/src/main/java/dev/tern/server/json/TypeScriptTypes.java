@@ -90,7 +90,11 @@ public final class TypeScriptTypes {
     String parameters =
         method.parameters().stream()
             .map(
-                it -> it.name() + (RESERVED.contains(it.name()) ? "_: " : ": ") + given(it.shape()))
+                it ->
+                    it.name()
+                        + (RESERVED.contains(it.name()) ? "_" : "")
+                        + (it.added() ? "?: " : ": ")
+                        + given(it.shape()))
             .collect(joining(", "));
     return "    %s(%s): %s;\n".formatted(method.name(), parameters, type(method.result()));
   }

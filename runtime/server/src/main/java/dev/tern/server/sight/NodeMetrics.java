@@ -82,6 +82,7 @@ public final class NodeMetrics implements AutoCloseable {
       long backlog,
       long deadLetters,
       long stuckTasks,
+      double remindersOverdueS,
       long backedUpWallMs,
       DurationMetrics.Sample durations) {
     static Glance of(MetricsHistory recorder) {
@@ -97,6 +98,7 @@ public final class NodeMetrics implements AutoCloseable {
           host.stats().backlog(),
           host.deadLetters(),
           host.stuckTaskCount(),
+          host.remindersOverdueMs() / 1e3,
           host.stats().backedUpWallMs(),
           DurationMetrics.Sample.of(host, view.topology()));
     }
@@ -286,6 +288,7 @@ public final class NodeMetrics implements AutoCloseable {
     show("host.queued_bytes", loops, loop, Glance::queuedBytes);
     show("dead_letters", loops, loop.andThen(region::and), Glance::deadLetters);
     show("stuck_tasks", loops, loop.andThen(region::and), Glance::stuckTasks);
+    show("reminders.overdue_seconds", loops, loop.andThen(region::and), Glance::remindersOverdueS);
     show(
         "backup.timestamp_seconds",
         loops,

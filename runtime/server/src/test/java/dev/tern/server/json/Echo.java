@@ -1,6 +1,7 @@
 package dev.tern.server.json;
 
 import dev.tern.api.Actor;
+import dev.tern.api.Added;
 import dev.tern.api.Instances;
 import dev.tern.api.Query;
 import dev.tern.api.Update;
@@ -225,5 +226,10 @@ class Echo {
   @Query
   long first(long[] value) {
     return value[0];
+  }
+
+  @Update
+  public String enter(String who, @Added Optional<String> mode, @Added Optional<Integer> skill) {
+    return who + mode.orElse("-") + skill.orElse(0);
   }
 }

@@ -59,6 +59,9 @@ class JsonCallsTest {
           """
           nothing | ''                                     | null
           nothing | []                                     | null
+          enter   | ["a"]                                  | "a-0"
+          enter   | ["a", "b", null]                       | "ab0"
+          enter   | ["a", null, 3]                         | "a-3"
           repeat  | ["ab", 2]                              | "abab"
           number  | [12.0]                                 | 12
           number  | [-0.0]                                 | 0

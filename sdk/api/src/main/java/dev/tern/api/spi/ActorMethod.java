@@ -14,7 +14,16 @@ public interface ActorMethod {
   }
 
   /** One argument that a caller supplies. A context is not one. */
-  record Parameter(String name, Shape shape) {}
+  record Parameter(String name, Shape shape, boolean added) {
+    public Parameter(String name, Shape shape) {
+      this(name, shape, false);
+    }
+
+    /** Whether the arguments hold its value, which is then next. See {@link AddedArguments}. */
+    public boolean isNextIn(Input arguments) {
+      return !added || AddedArguments.follows(arguments);
+    }
+  }
 
   ActorType<?> type();
 

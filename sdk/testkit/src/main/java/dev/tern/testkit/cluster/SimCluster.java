@@ -3,6 +3,7 @@ package dev.tern.testkit.cluster;
 import dev.tern.core.access.AccessRule;
 import dev.tern.core.access.VerifiedToken;
 import dev.tern.core.directory.Topology;
+import dev.tern.core.host.Host;
 import dev.tern.core.schema.Catalog;
 import dev.tern.core.shard.HostStats;
 import dev.tern.core.shard.HostThresholds;
@@ -171,6 +172,21 @@ public final class SimCluster {
       world.runForMs(100);
     }
     return true;
+  }
+
+  /** For how long no actor has anything to do. It is 0 while a node is down or a call is open. */
+  public long idleForMs() {
+    boolean calling =
+        regions().stream()
+            .flatMap(it -> it.clients().stream())
+            .anyMatch(it -> it.caller().outstanding() + it.caller().tentative() > 0);
+    return calling || !nodes().stream().allMatch(SimNode::ready)
+        ? 0
+        : nodes().stream()
+            .flatMap(it -> it.hosts().stream())
+            .mapToLong(Host::idleForMs)
+            .min()
+            .orElse(0);
   }
 
   /** Namesakes share the count, since the clients of one may outlive it. */

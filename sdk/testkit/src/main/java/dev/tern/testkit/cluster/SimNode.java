@@ -270,6 +270,11 @@ public final class SimNode {
     return process.alive() && loops.stream().anyMatch(it -> it.host().copyOnlyInStore(actor));
   }
 
+  /** None while it is down. */
+  public List<Host> hosts() {
+    return process.alive() ? loops.stream().map(it -> it.host()).toList() : List.of();
+  }
+
   /** How many dead letters it would report. */
   public long deadLetters() {
     return process.alive() ? loops.stream().mapToLong(it -> it.host().deadLetters()).sum() : 0;

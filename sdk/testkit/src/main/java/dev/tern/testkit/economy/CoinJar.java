@@ -5,6 +5,7 @@ import static dev.tern.api.Survives.Loss.REGION;
 import dev.tern.api.Actor;
 import dev.tern.api.Instances;
 import dev.tern.api.Query;
+import dev.tern.api.Recurrence;
 import dev.tern.api.Survives;
 import dev.tern.api.Task;
 import dev.tern.api.TaskContext;
@@ -42,6 +43,13 @@ public class CoinJar {
     return CoinJarRef.of(context, from)
         .note(-tag)
         .thenCompose(_ -> CoinJarRef.of(context, to).note(tag));
+  }
+
+  /** Gives a coin of the tag 1 again and again, whenever it is called after a period. */
+  @Update
+  public void tithe(UpdateContext context, String to, int periodS) {
+    Recurrence lazily = Recurrence.every(Duration.ofSeconds(periodS)).lazily();
+    context.repeat("tithe", lazily, CoinJarRef.self().give(1, to));
   }
 
   /** As {@link #give}, by way of a task that first sleeps. */

@@ -14,10 +14,12 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.time.Instant;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
@@ -67,12 +69,14 @@ final class Replays {
       String key,
       Instant now,
       long eventFloor,
-      long seed) {
+      long seed,
+      List<String> minted) {
 
     /** Runs it, notes the outcome, and passes what it asks for on to the real context, if any. */
     void run(A actor, @Nullable Context real, Output result, List<Outcome> outcome) {
       List<String> asked = new ArrayList<>();
       RandomGenerator random = new SplittableRandom(seed);
+      Queue<String> toMint = new ArrayDeque<>(minted);
       InvocationHandler context =
           (_, called, with) ->
               switch (called.getName()) {
@@ -81,6 +85,13 @@ final class Replays {
                 case "eventFloor" -> eventFloor;
                 case "published" -> real == null ? null : forward(real, called, with);
                 case "random" -> random;
+                case "mintKey" -> {
+                  if (real instanceof UpdateContext it) {
+                    minted.add(it.mintKey());
+                    yield minted.getLast();
+                  }
+                  yield Objects.requireNonNullElse(toMint.poll(), "one more");
+                }
                 default -> {
                   asked.add(
                       called.getName()
@@ -249,7 +260,8 @@ final class Replays {
               context.key(),
               context.now(),
               context instanceof EventFloor it ? it.eventFloor() : 0,
-              context.random().nextLong());
+              context.random().nextLong(),
+              new ArrayList<>(0));
       bytes += OVERHEAD_BYTES + 2L * turn.before().length;
       noted.add(new Noted(turn, new ArrayList<>(1)));
       turn.run(actor, context, result, noted.getLast().outcome());

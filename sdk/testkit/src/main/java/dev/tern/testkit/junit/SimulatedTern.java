@@ -36,6 +36,11 @@ public final class SimulatedTern implements AutoCloseable {
   /** Long enough for regions that are ready to have found each other. */
   private static final Duration SETTLING = Duration.ofSeconds(2);
 
+  /** Time that is not skipped, so that the nodes have heard each other again before work is due. */
+  private static final Duration AROUND_A_SKIP = Duration.ofSeconds(5);
+
+  private static final Duration LEAST_SKIP = Duration.ofMinutes(1);
+
   private final World world;
   private final SimCluster cluster;
   private final ActorExceptions exceptions = new ActorExceptions();
@@ -44,6 +49,7 @@ public final class SimulatedTern implements AutoCloseable {
   private final Map<String, SimulatedClient> clients = new LinkedHashMap<>();
   private final List<SimLinks.Cut> cuts = new ArrayList<>();
   private boolean running;
+  private long pausedUntilMs;
 
   /** Starts a cluster that hosts every actor on the class path. */
   public SimulatedTern(List<String> regions, int nodes, long seed) {
@@ -85,9 +91,22 @@ public final class SimulatedTern implements AutoCloseable {
     return client(region);
   }
 
-  /** Lets virtual time pass. */
+  /**
+   * Lets virtual time pass, and skips those stretches of it in which no actor has anything to do.
+   */
   public void advance(Duration time) {
-    run(() -> false, time);
+    long endMs = world.millis() + time.toMillis();
+    while (endMs - world.millis() > LEAST_SKIP.toMillis()) {
+      run(() -> false, AROUND_A_SKIP);
+      long idleMs =
+          cuts.isEmpty() && world.millis() > pausedUntilMs
+              ? Math.min(cluster.idleForMs(), endMs - world.millis())
+              : 0;
+      if (idleMs > LEAST_SKIP.toMillis()) {
+        world.leapMs(idleMs - AROUND_A_SKIP.toMillis());
+      }
+    }
+    run(() -> false, Duration.ofMillis(endMs - world.millis()));
   }
 
   /** Runs the cluster until any future is done, such as one from {@code allOf}, and joins it. */
@@ -98,6 +117,11 @@ public final class SimulatedTern implements AutoCloseable {
     } catch (CompletionException e) {
       throw explain(e);
     }
+  }
+
+  /** How many steps the simulation has taken. */
+  long turns() {
+    return world.turns();
   }
 
   /** How much virtual time has passed. */
@@ -159,6 +183,7 @@ public final class SimulatedTern implements AutoCloseable {
   /** Freezes a node, or those of a region, as a long collection would. It returns at once. */
   public void pause(String nodeOrRegion, Duration time) {
     nodes(nodeOrRegion).forEach(node -> node.process().pause(time.toMillis()));
+    pausedUntilMs = Math.max(pausedUntilMs, world.millis() + time.toMillis());
   }
 
   /** Runs the updates again, and fails if one comes out differently. */

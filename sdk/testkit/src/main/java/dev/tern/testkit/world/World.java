@@ -105,6 +105,12 @@ public final class World {
     return true;
   }
 
+  /** Puts every clock ahead at once. All that was due meanwhile happens then, in its order. */
+  public void leapMs(long ms) {
+    nanos += ms * MS;
+    turnsBeforeNow = turns;
+  }
+
   /** Notes that a branch was reached. */
   public void count(String name) {
     counters.merge(name, 1L, Long::sum);

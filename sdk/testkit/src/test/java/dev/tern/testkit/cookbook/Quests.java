@@ -17,7 +17,7 @@ public class Quests {
   @OnCreate
   void startDays(UpdateContext context) {
     Recurrence dawn = Recurrence.daily(LocalTime.of(4, 0), ZoneId.of("Europe/Paris"));
-    context.repeat("reset", dawn, QuestsRef.self().reset());
+    context.repeat("reset", dawn.lazily(), QuestsRef.self().reset());
   }
 
   @Update

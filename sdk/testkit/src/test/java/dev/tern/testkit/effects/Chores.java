@@ -1,11 +1,16 @@
 package dev.tern.testkit.effects;
 
 import dev.tern.api.Actor;
+import dev.tern.api.Context;
 import dev.tern.api.Instances;
 import dev.tern.api.Query;
+import dev.tern.api.Recurrence;
 import dev.tern.api.Update;
 import dev.tern.api.UpdateContext;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalTime;
+import java.time.ZoneOffset;
 
 /** Counts chores until a reminder resets the count. */
 @Actor(Instances.SINGLE)
@@ -18,6 +23,29 @@ public class Chores {
     for (int i = 0; i < times; i++) {
       context.remind("reset" + i, delay, ChoresRef.self().reset());
     }
+  }
+
+  /** A spread of -1 is lazy. */
+  @Update
+  public void resetDaily(UpdateContext context, LocalTime time, int spreadS) {
+    Recurrence daily = Recurrence.daily(time, ZoneOffset.UTC);
+    Recurrence schedule =
+        spreadS < 0
+            ? daily.lazily()
+            : spreadS == 0 ? daily : daily.spreadOver(Duration.ofSeconds(spreadS));
+    context.repeat("reset", schedule, ChoresRef.self().reset());
+  }
+
+  @Update
+  public void enrol(UpdateContext context, int count, LocalTime time, int spreadS) {
+    for (int i = 0; i < count; i++) {
+      context.send(ChoresRef.to("p" + i).resetDaily(time, spreadS));
+    }
+  }
+
+  @Query
+  public Instant now(Context context) {
+    return context.now();
   }
 
   @Update

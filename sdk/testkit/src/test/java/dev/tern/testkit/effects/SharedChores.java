@@ -3,6 +3,7 @@ package dev.tern.testkit.effects;
 import dev.tern.api.Actor;
 import dev.tern.api.Instances;
 import dev.tern.api.Query;
+import dev.tern.api.Recurrence;
 import dev.tern.api.Update;
 import dev.tern.api.UpdateContext;
 import java.time.Duration;
@@ -15,6 +16,11 @@ public class SharedChores {
   @Update
   public void resetAfter(UpdateContext context, Duration delay) {
     context.remind("reset", delay, SharedChoresRef.self().reset());
+  }
+
+  @Update
+  public void resetLazily(UpdateContext context, Duration period) {
+    context.repeat("reset", Recurrence.every(period).lazily(), SharedChoresRef.self().reset());
   }
 
   @Update
