@@ -6,6 +6,7 @@ import dev.tern.simulator.standby.BackupSimulation;
 import dev.tern.simulator.standby.MixedSimulation;
 import dev.tern.simulator.standby.StandbySimulation;
 import dev.tern.simulator.store.DirectorySimulation;
+import dev.tern.simulator.store.GrowthSimulation;
 import dev.tern.simulator.store.GuestSimulation;
 import dev.tern.simulator.store.StoreSimulation;
 import dev.tern.testkit.rooms.RoomSimulation;
@@ -13,6 +14,8 @@ import dev.tern.testkit.simulation.ReceiptSimulation;
 import dev.tern.testkit.simulation.SeedReport;
 import dev.tern.testkit.simulation.Simulation;
 import dev.tern.testkit.upgrade.UpgradeSimulation;
+import dev.tern.testkit.world.World;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -54,7 +57,13 @@ public enum SeedKind {
   ROOMS(0, RoomSimulation::run),
 
   /** The directory of three regions of three nodes, which lose machines and disks. Ask for it. */
-  DIRECTORY(0, DirectorySimulation::run);
+  DIRECTORY(0, DirectorySimulation::run),
+
+  /**
+   * Stores that add groups. An even seed has the replicated store. An odd one has hosts, and is one
+   * of the other kinds on simulated stores that grow. Ask for it.
+   */
+  GROWTH(0, SeedKind::growth);
 
   /** A prime, so that a kind may still choose by whether its seed is even, or a multiple of 3. */
   private static final int CYCLE = 23;
@@ -87,6 +96,22 @@ public enum SeedKind {
   /** Runs one seed. A trace, if there is one, gets a line for all that happens. */
   public SeedReport run(long seed, @Nullable Consumer<String> trace) {
     return runner.run(seed, trace);
+  }
+
+  private static SeedReport growth(long seed, @Nullable Consumer<String> trace) {
+    if (seed % 2 == 0) {
+      return GrowthSimulation.run(seed, trace);
+    }
+    List<SeedKind> kinds = List.of(CALLS, RECOVERY, UPGRADES, ROLLBACKS, STANDBYS, MIXED, BACKUPS);
+    SeedReport report =
+        kinds.get(Math.floorMod(seed / 2, kinds.size())).run(seed / 2 | World.GROWING, trace);
+    return new SeedReport(
+        seed,
+        report.failure(),
+        report.digest(),
+        report.virtualMs(),
+        report.turns(),
+        report.counters());
   }
 
   private static SeedReport calls(long seed, @Nullable Consumer<String> trace) {

@@ -8,6 +8,7 @@ import dev.tern.core.port.Loop;
 import dev.tern.core.port.Network;
 import dev.tern.core.port.Result;
 import dev.tern.core.standby.WayToHolder;
+import dev.tern.core.store.Shipping;
 import dev.tern.testkit.world.SimGuestStore;
 import dev.tern.testkit.world.SimProcess;
 import dev.tern.testkit.world.SimStandbyLink;
@@ -38,6 +39,7 @@ public final class SimStandbys {
   private final Map<SimProcess, Topology> known = new HashMap<>();
   private final Map<SimProcess, Map<Integer, WayToHolder>> ways = new HashMap<>();
   private final Map<SimProcess, Network> networks = new HashMap<>();
+  private final Map<SimStore, SimGrowth> growing = new HashMap<>();
   private final Set<Integer> unableToFound = new HashSet<>();
 
   SimStandbys(SimCluster cluster) {
@@ -75,7 +77,12 @@ public final class SimStandbys {
 
   void watch(SimRegion site) {
     SimProcess process = site.store().process();
-    watch(site, process.newLoop(), cluster.directory.connect(process, site.machines().store()));
+    Directory directory = cluster.directory.connect(process, site.machines().store());
+    if (cluster.world.storesGrow()
+        && site.store().connect(process).shipping() instanceof Shipping shipping) {
+      growing.put(site.store(), new SimGrowth(cluster.world, site.store(), shipping, directory));
+    }
+    watch(site, process.newLoop(), directory);
   }
 
   private void watch(SimRegion site, Loop loop, Directory directory) {
@@ -97,6 +104,9 @@ public final class SimStandbys {
     }
     known.put(store.process(), topology);
     store.logs().forEach(log -> log.follow(own.standby(), () -> link(store.process(), own)));
+    if (growing.get(store) instanceof SimGrowth growth && !store.isDatabase()) {
+      growth.step(topology, own.id());
+    }
     if (store.siteTerm() == 0) {
       topology.regions().forEach(other -> host(site, own.id(), other));
     }

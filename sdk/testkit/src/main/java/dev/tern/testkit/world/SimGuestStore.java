@@ -5,11 +5,11 @@ import dev.tern.core.standby.LogPoint;
 import dev.tern.core.standby.ShippedEntry;
 import dev.tern.core.standby.StandbyGroup;
 import dev.tern.core.standby.StandbyHeader;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** What a standby or a spare keeps of another region's store, on the disks of its own. */
@@ -17,14 +17,16 @@ public final class SimGuestStore {
   final SimStore host;
   final Network network;
   final ShardTables tables;
-  private final List<GroupRows> groups;
+  private final int founded;
+  private final List<GroupRows> groups = new ArrayList<>();
 
   /** {@code network} is that of the host's process. */
   public SimGuestStore(SimStore host, Network network, int groups) {
     this.network = network;
     this.host = host;
     this.tables = new ShardTables(groups);
-    this.groups = IntStream.range(0, groups).mapToObj(GroupRows::new).toList();
+    this.founded = groups;
+    group(groups - 1);
   }
 
   /** Returns what puts its disks back to how they are now. */
@@ -43,10 +45,14 @@ public final class SimGuestStore {
   }
 
   int groups() {
-    return groups.size();
+    return founded;
   }
 
+  /** It founds the groups that it is asked for. */
   StandbyGroup group(int number) {
+    while (groups.size() <= number) {
+      groups.add(new GroupRows(groups.size()));
+    }
     return new StandbyGroup(groups.get(number));
   }
 
@@ -79,7 +85,7 @@ public final class SimGuestStore {
 
     @Override
     public int foundingGroups() {
-      return groups.size();
+      return founded;
     }
 
     @Override
@@ -120,7 +126,7 @@ public final class SimGuestStore {
     }
 
     @Override
-    public void takeOver() {
+    public void takeOver(int promotedGroups) {
       tables.skipEpochs(group, StandbyGroup.EPOCHS_SKIPPED);
     }
   }
