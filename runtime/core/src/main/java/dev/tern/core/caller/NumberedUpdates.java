@@ -11,6 +11,9 @@ import dev.tern.core.call.UpdateReceipt;
 import dev.tern.core.cluster.Routes;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
+import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
+import it.unimi.dsi.fastutil.longs.LongSortedSet;
+import it.unimi.dsi.fastutil.longs.LongSortedSets;
 import it.unimi.dsi.fastutil.objects.Object2LongLinkedOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -74,15 +77,25 @@ final class NumberedUpdates {
   /** Once set, updates end without their verdicts, which a floor must not claim to have taken. */
   private boolean abandoned;
 
-  /** Updates that an earlier incarnation of the region accepted are passed to {@code watched}. */
+  /**
+   * @param watched is given the updates that an earlier incarnation of the region accepted
+   * @param below all its numbers lie above this
+   */
   NumberedUpdates(
-      Loop loop, Routes routes, RequestTracker courier, WatchedUpdates watched, int maxTentative) {
+      Loop loop,
+      Routes routes,
+      RequestTracker courier,
+      WatchedUpdates watched,
+      int maxTentative,
+      long client,
+      long below) {
+    this.highestIssued = below;
     this.watched = watched;
     this.floorEveryVerdicts = Math.ceilDiv(maxTentative, FLOORS_A_FULL_WINDOW);
     this.loop = loop;
     this.routes = routes;
     this.courier = courier;
-    this.client = loop.random().nextLong();
+    this.client = client;
   }
 
   long client() {
@@ -98,9 +111,10 @@ final class NumberedUpdates {
   }
 
   /**
-   * Starts an update, unless {@code maxSpan} have been started since the actor's oldest open one.
+   * Numbers an update, which the caller must open. Null if {@code maxSpan} have been numbered since
+   * the actor's oldest open one.
    */
-  boolean submit(
+  @Nullable PendingCall number(
       ActorId actor,
       Request request,
       SendOrder.@Nullable Place place,
@@ -112,7 +126,7 @@ final class NumberedUpdates {
       pipeline = new Lane(actor, remembered != 0 ? remembered : highestIssued + 1);
       lanes.put(actor, pipeline);
     } else if (pipeline.window.span() >= maxSpan) {
-      return false;
+      return null;
     }
     long number = pipeline.window.next();
     highestIssued = Math.max(highestIssued, number);
@@ -123,8 +137,7 @@ final class NumberedUpdates {
         && request.method().type().instances() == Instances.MULTI) {
       pipeline.tasks.add(number);
     }
-    courier.open(update);
-    return true;
+    return update;
   }
 
   void receive(CallMessage.Verdict verdict) {
@@ -221,6 +234,9 @@ final class NumberedUpdates {
     /** A shared actor's tasks have a floor of their own, which no tentative update holds down. */
     final TreeSet<Long> tasks = new TreeSet<>();
 
+    /** Numbers in the window that were refused or left in doubt. A copy would call them lost. */
+    LongSortedSet givenUp = LongSortedSets.EMPTY_SET;
+
     int tentative;
     long highestTentative;
 
@@ -311,9 +327,17 @@ final class NumberedUpdates {
       }
     }
 
+    void giveUp(long number) {
+      givenUp = givenUp.isEmpty() ? new LongAVLTreeSet() : givenUp;
+      givenUp.add(number);
+    }
+
     void close(long number) {
       window.remove(number);
       tasks.remove(number);
+      while (!givenUp.isEmpty() && givenUp.firstLong() < window.first()) {
+        givenUp.remove(givenUp.firstLong());
+      }
       if (window.span() == 0) {
         lanes.remove(actor);
         if (highestTentative > 0) {
@@ -343,6 +367,8 @@ final class NumberedUpdates {
         }
       }
       retriedFrom = retried.isEmpty() ? number : retried.getFirst();
+      givenUp.longStream().limit(CallMessage.Track.MOST_EXCEPTED + 1).forEach(retried::add);
+      retried.sort(null);
       trackedTo = highestTentative;
       issued.forgetBelow(window.first());
       host =
@@ -391,6 +417,10 @@ final class NumberedUpdates {
         accept(it.withReceipt(receipt));
       } else {
         Answer told = answer instanceof Answer.InDoubt it && isTask() ? withKey(it) : answer;
+        if (!(answer instanceof Answer.Confirmed)
+            && Caller.mayBeTentative(Objects.requireNonNull(request))) {
+          pipeline.giveUp(id.sequence());
+        }
         pipeline.close(id.sequence());
         accept(told);
       }

@@ -15,6 +15,7 @@ import dev.tern.core.caller.UpdateStream;
 import dev.tern.core.cluster.Routes;
 import dev.tern.core.directory.Topology;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -261,6 +262,7 @@ final class SocketSession {
           json.writeNumberField("regionId", routes.region());
           json.writeNumberField("timeMs", timeMs);
           json.writeNumberField("protocol", PROTOCOL);
+          json.writeStringField("pool", HexFormat.of().toHexDigits(door.gateway().caller().pool()));
           if (askedMs.isPresent()) {
             json.writeNumberField("heartbeatMs", heartbeatMs);
           }

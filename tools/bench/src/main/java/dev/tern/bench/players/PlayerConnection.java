@@ -5,6 +5,7 @@ import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
 import dev.tern.transport.Endpoint;
 import dev.tern.transport.PacedQueue;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
@@ -47,6 +48,7 @@ final class PlayerConnection {
   private String token = "";
   private long renewAtMs = Long.MIN_VALUE;
   private int regionId;
+  private long pool;
   private int turn;
   private int failures;
   private long quietSinceMs;
@@ -70,6 +72,10 @@ final class PlayerConnection {
   }
 
   /** The id that the node gave for its region, or 0 while none has taken the token. */
+  long pool() {
+    return pool;
+  }
+
   int regionId() {
     return regionId;
   }
@@ -148,6 +154,7 @@ final class PlayerConnection {
       }
       if (reply.has("regionId")) {
         regionId = reply.path("regionId").asInt();
+        pool = HexFormat.fromHexDigitsToLong(reply.path("pool").asText());
         listener.opened();
       }
     } else if (regionId == 0 && channel != null) {
