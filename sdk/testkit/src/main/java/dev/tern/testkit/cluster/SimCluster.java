@@ -2,7 +2,9 @@ package dev.tern.testkit.cluster;
 
 import dev.tern.core.access.AccessRule;
 import dev.tern.core.access.VerifiedToken;
+import dev.tern.core.cluster.MembershipSettings;
 import dev.tern.core.directory.Topology;
+import dev.tern.core.host.Host;
 import dev.tern.core.schema.Catalog;
 import dev.tern.core.shard.HostStats;
 import dev.tern.core.shard.HostThresholds;
@@ -36,6 +38,7 @@ public final class SimCluster {
   VerifiedToken pass = VerifiedToken.OPEN;
   int formerRegions;
   boolean foundsWithStandbys;
+  int silenceMs = MembershipSettings.USUAL_SILENCE_MS;
   private @Nullable SimStandbys standbys;
   HostThresholds thresholds = HostThresholds.DEFAULTS;
 
@@ -110,6 +113,11 @@ public final class SimCluster {
     directory.install(joined.with(joined.ancestry()));
   }
 
+  /** Sets {@code host.silence_ms} for the nodes that start from now on. */
+  public void replaceNodesAfterMs(int ms) {
+    silenceMs = ms;
+  }
+
   /**
    * From now on, has the stores obey what the topology says of standbys.
    *
@@ -174,6 +182,21 @@ public final class SimCluster {
       world.runForMs(100);
     }
     return true;
+  }
+
+  /** For how long no actor has anything to do. It is 0 while a node is down or a call is open. */
+  public long idleForMs() {
+    boolean calling =
+        regions().stream()
+            .flatMap(it -> it.clients().stream())
+            .anyMatch(it -> it.caller().outstanding() + it.caller().tentative() > 0);
+    return calling || !nodes().stream().allMatch(SimNode::ready)
+        ? 0
+        : nodes().stream()
+            .flatMap(it -> it.hosts().stream())
+            .mapToLong(Host::idleForMs)
+            .min()
+            .orElse(0);
   }
 
   /** Namesakes share the count, since the clients of one may outlive it. */

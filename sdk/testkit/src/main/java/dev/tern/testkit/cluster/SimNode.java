@@ -159,7 +159,8 @@ public final class SimNode {
                   zone,
                   region.seeds(),
                   cluster.formerRegions,
-                  cluster.foundsWithStandbys));
+                  cluster.foundsWithStandbys,
+                  cluster.silenceMs));
       Host host =
           new Host(
               loop,
@@ -268,6 +269,11 @@ public final class SimNode {
   /** Whether its copy of an actor is dormant, or has yet to be read since it was. */
   public boolean copyOnlyInStore(ActorId actor) {
     return process.alive() && loops.stream().anyMatch(it -> it.host().copyOnlyInStore(actor));
+  }
+
+  /** None while it is down. */
+  public List<Host> hosts() {
+    return process.alive() ? loops.stream().map(it -> it.host()).toList() : List.of();
   }
 
   /** How many dead letters it would report. */
