@@ -194,8 +194,10 @@ public final class Caller implements Tern {
       Consumer<Answer> listener) {
     Place place = mayBeTentative(request) ? new Place(stream, stream.positionOf(request)) : null;
     Consumer<Answer> observed = observing(request, stream, listener);
-    ActorId actor = place != null && fresh && key.page() != null ? actorOf(request) : null;
-    if (place == null || actor == null || !pooled.suits(actor, key)) {
+    ActorId actor = place != null && key.page() != null ? actorOf(request) : null;
+    if (place == null
+        || actor == null
+        || !(fresh ? pooled.suits(actor, key) : pooled.holds(actor, request, key))) {
       callAs(request, key, fresh, place, Interest.BOTH, observed);
     } else if (admits(actor, request, observed)) {
       open(pooled.number(actor, request, key, place, settings.maxTentative(), observed), observed);

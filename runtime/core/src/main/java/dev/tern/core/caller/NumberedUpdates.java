@@ -140,6 +140,25 @@ final class NumberedUpdates {
     return update;
   }
 
+  /**
+   * Gives the number of a pooled update that is {@linkplain PendingCall#isHeldAfter held} to a
+   * repeat of it.
+   */
+  PendingCall resume(
+      PendingCall held, Request request, SendOrder.Place place, Consumer<Answer> listener) {
+    Lane pipeline = ((Update) held).pipeline;
+    Update update = new Update(pipeline, request, held.id, listener);
+    update.place = place;
+    update.calledBefore = true;
+    pipeline.window.replace(held.id.sequence(), update);
+    return update;
+  }
+
+  /** Lets the floor pass such an update, since no repeat has come. */
+  void release(PendingCall held) {
+    ((Update) held).pipeline.giveUp(held.id.sequence());
+  }
+
   void receive(CallMessage.Verdict verdict) {
     Lane pipeline = lanes.get(verdict.actor());
     if (pipeline != null) {
@@ -330,6 +349,7 @@ final class NumberedUpdates {
     void giveUp(long number) {
       givenUp = givenUp.isEmpty() ? new LongAVLTreeSet() : givenUp;
       givenUp.add(number);
+      close(number);
     }
 
     void close(long number) {
@@ -361,7 +381,9 @@ final class NumberedUpdates {
       }
       List<Long> retried = new ArrayList<>();
       long number = Math.max(retriedFrom, window.first());
-      for (; number <= highestTentative; number++) {
+      for (;
+          number <= highestTentative && retried.size() <= CallMessage.Track.MOST_EXCEPTED;
+          number++) {
         if (window.get(number) instanceof Update) {
           retried.add(number);
         }
@@ -417,11 +439,12 @@ final class NumberedUpdates {
         accept(it.withReceipt(receipt));
       } else {
         Answer told = answer instanceof Answer.InDoubt it && isTask() ? withKey(it) : answer;
-        if (!(answer instanceof Answer.Confirmed)
-            && Caller.mayBeTentative(Objects.requireNonNull(request))) {
+        if (answer instanceof Answer.Confirmed
+            || !Caller.mayBeTentative(Objects.requireNonNull(request))) {
+          pipeline.close(id.sequence());
+        } else if (!isHeldAfter(answer)) {
           pipeline.giveUp(id.sequence());
         }
-        pipeline.close(id.sequence());
         accept(told);
       }
     }

@@ -57,6 +57,12 @@ class PendingCall extends PendingRequest {
     return id.named() || super.outlivesRegion();
   }
 
+  /** Whether it is pooled, and its number stays open for the repeat that this answer will bring. */
+  final boolean isHeldAfter(Answer answer) {
+    return pooling instanceof Pooling.Key
+        && (answer instanceof Answer.InDoubt || (calledBefore && answer instanceof Answer.Refused));
+  }
+
   View view() {
     return Objects.requireNonNull(request).view();
   }

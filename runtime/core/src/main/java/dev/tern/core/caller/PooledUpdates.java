@@ -11,19 +11,34 @@ import dev.tern.core.caller.SendOrder.Place;
 import dev.tern.core.cluster.Routes;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Loop;
+import java.util.LinkedHashMap;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A gateway's {@linkplain Pooling pool}. A player never sees its numbers. Nor is he told that one
  * was lost, since his key may yet come by another way: the copy is then asked by the key.
+ *
+ * <p>A failover leaves a second's updates in doubt at once, and an account for each repeat would
+ * keep the new host overloaded. So such a number is held for a while, and its repeat is sent under
+ * it.
  */
 final class PooledUpdates {
   /**
    * A key's second only names a page, but one that all could name for long would grow too large.
    */
   private static final long MOST_SKEW_S = 15;
+
+  /** Longer than a client waits between two attempts. */
+  private static final long HELD_MS = 10_000;
+
+  private static final long RELEASE_EVERY_MS = 1000;
+
+  private record Name(ActorId actor, int method, NumberedKey key) {}
+
+  private record Held(PendingCall call, long untilMs) {}
 
   /** Makes a call under its key alone, as one that may be a repeat. */
   interface Fallback {
@@ -37,6 +52,11 @@ final class PooledUpdates {
   private final Routes routes;
   private final WatchedUpdates watched;
   private final Fallback fallback;
+
+  /** Oldest first. Each keeps its lane's floor down, so the bound on that bounds them. */
+  private final SequencedMap<Name, Held> held = new LinkedHashMap<>(0);
+
+  private boolean releasing;
 
   PooledUpdates(
       Loop loop,
@@ -57,12 +77,20 @@ final class PooledUpdates {
     return key.page() instanceof Pooling.Page page
         && page.pool() == numbers.client()
         && Math.abs(page.second() - routes.dateMs(nowMs) / 1000) <= MOST_SKEW_S
-        && key.region() == routes.region()
-        && routes.topology().is(key.region(), Topology.Standing.ACTIVE)
+        && isActive(key)
         && crowds.add(actor, key.stream(), nowMs);
   }
 
-  /** As {@link NumberedUpdates#number}, for a key that {@link #suits}. */
+  /** Whether a repeat can be sent under the number of an earlier call. */
+  boolean holds(ActorId actor, Request request, NumberedKey key) {
+    return !held.isEmpty()
+        && isActive(key)
+        && held.containsKey(new Name(actor, request.method().id(), key));
+  }
+
+  /**
+   * As {@link NumberedUpdates#number}, for a key that {@link #suits}, or that it {@link #holds}.
+   */
   @Nullable PendingCall number(
       ActorId actor,
       Request request,
@@ -71,7 +99,11 @@ final class PooledUpdates {
       int maxSpan,
       Consumer<Answer> listener) {
     Answers answers = new Answers(key, place.stream, place.position.serial(), listener);
-    PendingCall call = numbers.number(actor, request, place, maxSpan, answers);
+    Held earlier = held.isEmpty() ? null : held.remove(new Name(actor, request.method().id(), key));
+    PendingCall call =
+        earlier == null
+            ? numbers.number(actor, request, place, maxSpan, answers)
+            : numbers.resume(earlier.call(), request, place, answers);
     if (call != null) {
       answers.unanswered = call;
       long after = place.stream.pool(request, call.id.sequence());
@@ -79,6 +111,32 @@ final class PooledUpdates {
       call.pooling = new Pooling.Key(key.id(), Objects.requireNonNull(key.page()).second(), after);
     }
     return call;
+  }
+
+  private boolean isActive(NumberedKey key) {
+    return key.region() == routes.region()
+        && routes.topology().is(key.region(), Topology.Standing.ACTIVE);
+  }
+
+  private void hold(PendingCall call, NumberedKey key) {
+    Name name = new Name(call.actor, Objects.requireNonNull(call.request).method().id(), key);
+    if (held.putIfAbsent(name, new Held(call, loop.millis() + HELD_MS)) != null) {
+      numbers.release(call);
+    } else if (!releasing) {
+      releasing = true;
+      loop.scheduleMs(RELEASE_EVERY_MS, this::releaseOverdue);
+    }
+  }
+
+  private void releaseOverdue() {
+    long nowMs = loop.millis();
+    while (!held.isEmpty() && held.firstEntry().getValue().untilMs() <= nowMs) {
+      numbers.release(held.pollFirstEntry().getValue().call());
+    }
+    releasing = !held.isEmpty();
+    if (releasing) {
+      loop.scheduleMs(RELEASE_EVERY_MS, this::releaseOverdue);
+    }
   }
 
   /** Turns what is said of a number into what its player may be told. */
@@ -115,7 +173,12 @@ final class PooledUpdates {
           stream.decided(serial);
           listener.accept(answer);
         }
-        default -> listener.accept(answer);
+        default -> {
+          if (unanswered != null && unanswered.isHeldAfter(answer)) {
+            hold(unanswered, key);
+          }
+          listener.accept(answer);
+        }
       }
     }
 

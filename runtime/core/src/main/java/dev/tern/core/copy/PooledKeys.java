@@ -38,6 +38,11 @@ final class PooledKeys {
   /** By then the calls that wait for a read have run out of time. */
   private static final int OVERDUE_MS = 2500;
 
+  /** A gateway's players come back together, and ask for the same few pages. */
+  private static final int KEPT_MS = 2000;
+
+  private static final int MOST_KEPT = 16;
+
   private static final int SWEPT_BYTES = 256 << 10;
 
   /** One page. Once known it stays current, until all who opened it have closed it. */
@@ -93,7 +98,11 @@ final class PooledKeys {
       reads--;
       waiting.forEach(Runnable::run);
       waiting.clear();
-      close();
+      if (lookups.size() <= MOST_KEPT) {
+        shard.schedule(KEPT_MS, this::close);
+      } else {
+        close();
+      }
     }
   }
 

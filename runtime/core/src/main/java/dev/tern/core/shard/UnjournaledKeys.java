@@ -1,7 +1,5 @@
 package dev.tern.core.shard;
 
-import it.unimi.dsi.fastutil.HashCommon;
-import java.util.stream.Stream;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.CallId;
@@ -15,6 +13,7 @@ import dev.tern.core.port.Network;
 import dev.tern.core.port.Peer;
 import dev.tern.core.port.Protocol;
 import dev.tern.core.shard.KeyMessage.Note;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import java.util.ArrayList;
@@ -23,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -241,8 +241,11 @@ public final class UnjournaledKeys {
     CallId id = update.idOfClient();
     // Nobody can aim at another's stream, which is random, so that needs no costly digest.
     if (!id.named()) {
-      long place = HashCommon.murmurHash3(update.actor().digest() + cluster.region());
-      return HashCommon.murmurHash3(HashCommon.murmurHash3(place + id.client()) + id.sequence());
+      long hash = HashCommon.murmurHash3(id.client() + cluster.region());
+      for (byte b : update.actor().bytes()) {
+        hash = HashCommon.mix(hash + b);
+      }
+      return HashCommon.murmurHash3(hash + id.sequence());
     }
     Output out = new Output().writeVarLong(cluster.region());
     update.actor().write(out);

@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -197,6 +198,29 @@ final class PooledUpdatesTest {
 
     assertThat(turnedAway.heard()).hasExactlyElementsOfTypes(Answer.Invalid.class);
     assertThat(scenario.cluster.count(Event.UPDATE_LOST)).isZero();
+  }
+
+  /** A number is held for ten seconds, and after that the key must be looked for. */
+  @ParameterizedTest
+  @CsvSource({"1000, 0", "20000, 1"})
+  void aRepeatOfOneInDoubtIsPooledAgain(int afterMs, int pagesRead) {
+    play(1);
+    SimLinks.Cut silence = (_, to) -> to == gateway.process();
+    scenario.cluster.links().add(silence);
+    List<Sent> sent = play(CROWD);
+    assertThat(sent)
+        .allSatisfy(it -> assertThat(it.heard()).hasExactlyElementsOfTypes(Answer.InDoubt.class));
+    scenario.cluster.links().remove(silence);
+    scenario.world.runForMs(afterMs);
+
+    List<Answer> repeats = new ArrayList<>();
+    sent.forEach(
+        it -> gateway.caller().call(it.request(), gateway.caller().newStream(), repeats::add));
+    scenario.world.runForMs(3000);
+
+    assertThat(repeats).hasSize(CROWD).hasOnlyElementsOfType(Answer.Confirmed.class);
+    assertThat(scenario.cluster.count(Event.KEY_PAGE_READ)).isEqualTo(pagesRead);
+    assertThat(ticks()).isEqualTo(1 + CROWD);
   }
 
   @Test
