@@ -252,7 +252,7 @@ final class UpCommand extends ClusterCommand implements Runnable {
     long needed = (long) perLoop * (loops != null ? loops : 1);
     if (needed > free) {
       throw new LocalClusterException(
-          "The cluster needs up to %d connections to PostgreSQL, which has %d free. Raise its max_connections, or lower --regions, --nodes or --loops."
+          "The cluster needs up to %d connections to PostgreSQL, which has %d free. Raise its max_connections and any CONNECTION LIMIT, or lower --regions, --nodes or --loops."
               .formatted(needed, free));
     }
     return free / perLoop;

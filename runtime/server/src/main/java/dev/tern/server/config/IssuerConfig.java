@@ -17,23 +17,30 @@ import org.jspecify.annotations.Nullable;
  * @param jwksUri where it does
  * @param roles those that it may give. Any others in its tokens are ignored.
  * @param subjectPrefix what goes before each of its subjects, or null for the default
+ * @param audience whom its tokens must be for, or null for the cluster's own
  */
 public record IssuerConfig(
     @Nullable String issuer,
     @Nullable Path keys,
     @Nullable URI jwksUri,
     Set<String> roles,
-    @Nullable String subjectPrefix) {
+    @Nullable String subjectPrefix,
+    @Nullable Audience audience) {
+  /** A token's {@code claim} must have one of the {@code names}. */
+  public record Audience(String claim, List<String> names) {
+    public static final String USUAL_CLAIM = "aud";
+  }
+
   /** How an entry looks, for errors. */
   public static final String EXAMPLE =
       "[[security.issuers]] with issuer = \"https://login.example\", keys = \"login-keys.json\" (or else a jwks_uri) and roles = [], which lists the roles that it may give";
 
   private static final Set<String> FIELDS =
-      Set.of("issuer", "keys", "jwks_uri", "roles", "subject_prefix");
+      Set.of("issuer", "keys", "jwks_uri", "roles", "subject_prefix", "audience", "audience_claim");
 
   public IssuerConfig(
       @Nullable String issuer, @Nullable Path keys, @Nullable URI jwksUri, Set<String> roles) {
-    this(issuer, keys, jwksUri, roles, null);
+    this(issuer, keys, jwksUri, roles, null, null);
   }
 
   /** What keeps its subjects apart from those of the other login services. */
@@ -86,12 +93,32 @@ public record IssuerConfig(
             keys,
             jwksUri,
             roles.stream().map(ValueParsers::text).collect(Collectors.toUnmodifiableSet()),
-            (String) fields.get("subject_prefix"));
+            (String) fields.get("subject_prefix"),
+            audienceIn(fields));
       } catch (IllegalArgumentException e) {
         throw malformed();
       }
     }
     throw malformed();
+  }
+
+  private static @Nullable Audience audienceIn(Map<?, ?> fields) {
+    Object given = fields.get("audience");
+    Object claim = fields.get("audience_claim");
+    if (given == null && claim == null) {
+      return null;
+    }
+    List<?> names =
+        given instanceof List<?> list ? list : given == null ? List.of() : List.of(given);
+    if (names.isEmpty()
+        || !names.stream().allMatch(it -> it instanceof String name && !name.isEmpty())
+        || !(claim == null || claim instanceof String)) {
+      throw new BadConfig(
+          "security.issuers: give an audience as a name or a list of names, such as audience = \"my-client-id\", and an audience_claim only beside it");
+    }
+    return new Audience(
+        claim instanceof String it ? it : Audience.USUAL_CLAIM,
+        names.stream().map(String.class::cast).toList());
   }
 
   /** Whoever could change the keys on their way could sign any player's token. */

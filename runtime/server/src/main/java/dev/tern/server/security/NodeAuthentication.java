@@ -50,20 +50,25 @@ public final class NodeAuthentication implements ClientAuthenticator, AutoClosea
 
   /** Throws {@link BadConfig} if a certificate or a key is not usable. */
   public NodeAuthentication(NodeConfig config, Catalog catalog) {
-    this(config, catalog, RenamedKeys.NONE);
+    this(config, catalog, RenamedKeys.NONE, null);
   }
 
-  /** The same, for a node that serves calls. */
+  /** The same, for a node that serves calls, and holds its data folder. */
   public NodeAuthentication(NodeConfig config, Catalog catalog, RenamedKeys renamed) {
+    this(config, catalog, renamed, config.dataDir());
+  }
+
+  private NodeAuthentication(
+      NodeConfig config, Catalog catalog, RenamedKeys renamed, @Nullable Path dataDir) {
     SecurityConfig security = config.security();
     policy = new AccessPolicy(catalog, security == null ? List.of() : security.rules(), renamed);
     rates = config.limits();
     files = OpenFiles.hereWith(config.network().maxSockets());
-    secured = security == null ? null : secure(config.cluster(), security);
+    secured = security == null ? null : secure(config.cluster(), security, dataDir);
     policy.rules().forEach(rule -> warnIfIdle(rule, catalog));
   }
 
-  private static Secured secure(String cluster, SecurityConfig it) {
+  private static Secured secure(String cluster, SecurityConfig it, @Nullable Path dataDir) {
     ReloadingFiles<Certified> node =
         follow(
             List.of(it.authority(), it.certificate(), it.key()),
@@ -87,7 +92,7 @@ public final class NodeAuthentication implements ClientAuthenticator, AutoClosea
             .filter(Objects::nonNull)
             .toList();
     TrustedKeys keys =
-        using(keyFiles, () -> new TrustedKeys(keyFiles, it.tokenKeys(), it.issuers()));
+        using(keyFiles, () -> new TrustedKeys(keyFiles, it.tokenKeys(), it.issuers(), dataDir));
     ScheduledExecutorService reloader =
         Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("tern-reload").daemon().factory());

@@ -15,12 +15,14 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * The keys that a login service publishes at its {@code jwks_uri}. A thread of its own fetches
- * them, so no check of a token waits for that service. While it is away, the last keys stay.
+ * them, so no check of a token waits for that service. While it is away, the last keys stay,
+ * through a restart too.
  */
 final class PublishedKeys implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(PublishedKeys.class);
@@ -34,15 +36,18 @@ final class PublishedKeys implements AutoCloseable {
   private static final int MOST_BYTES = 256 << 10;
 
   private final URI uri;
+  private final @Nullable KeptKeys kept;
   private final Semaphore wanted = new Semaphore(0);
   private final CountDownLatch tried = new CountDownLatch(1);
   private final Thread thread;
-  private volatile LoginKeySet published = LoginKeySet.EMPTY;
+  private volatile LoginKeySet published;
   private boolean failing;
 
   /** {@code changed} runs on the fetching thread. */
-  PublishedKeys(URI uri, Runnable changed) {
+  PublishedKeys(URI uri, @Nullable KeptKeys kept, Runnable changed) {
     this.uri = uri;
+    this.kept = kept;
+    this.published = kept == null ? LoginKeySet.EMPTY : kept.read();
     this.thread = Thread.ofPlatform().name("tern-jwks").daemon().unstarted(() -> follow(changed));
   }
 
@@ -132,6 +137,9 @@ final class PublishedKeys implements AutoCloseable {
         fetched.warnOfPassedOver(uri.getHost());
         LOG.info("Now using the {} keys that {} publishes", keys().size(), uri.getHost());
         changed.run();
+      }
+      if (kept != null) {
+        kept.write(keys());
       }
     } catch (IOException | ParseException | RuntimeException e) {
       if (!failing) {

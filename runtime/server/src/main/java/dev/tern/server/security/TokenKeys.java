@@ -45,12 +45,14 @@ final class TokenKeys {
    *
    * @param id the same in every reading of the files
    * @param issuer null if its tokens must name none
+   * @param audience null if it is the cluster's own
    */
   record Signer(
       String id,
       JWK description,
       JWSVerifier verifier,
       @Nullable String issuer,
+      IssuerConfig.@Nullable Audience audience,
       Predicate<String> gives,
       SubjectSpace subjects) {}
 
@@ -136,7 +138,7 @@ final class TokenKeys {
         continue;
       }
       operatorThumbprints.add(key.computeThumbprint().toString());
-      add(OPERATORS, file.toString(), key, null, _ -> true, SubjectSpace.ALL);
+      add(OPERATORS, file.toString(), key, null);
     }
   }
 
@@ -196,17 +198,11 @@ final class TokenKeys {
           source
               + " has a key that is also in token_keys, and so could make an admin. Give the operators a new one, with 'tern certs --rotate-token-key --retire-token-keys'");
     }
-    SubjectSpace subjects = SubjectSpace.of(service, issuers);
-    add(ownerOf(entry), source, key, service.issuer(), service.roles()::contains, subjects);
+    add(ownerOf(entry), source, key, service);
   }
 
-  private void add(
-      String owner,
-      String source,
-      JWK key,
-      @Nullable String issuer,
-      Predicate<String> gives,
-      SubjectSpace subjects)
+  /** {@code service} is null for an operators' key. */
+  private void add(String owner, String source, JWK key, @Nullable IssuerConfig service)
       throws JOSEException {
     if (key instanceof RSAKey rsa
         && rsa.getModulus().decodeToBigInteger().bitLength() < LEAST_RSA_BITS) {
@@ -222,7 +218,19 @@ final class TokenKeys {
                 key.getAlgorithm(),
                 key.getKeyUse(),
                 key.getKeyID());
-    byId.put(id, new Signer(id, key, verifierOf(key), issuer, gives, subjects));
+    JWSVerifier verifier = verifierOf(key);
+    byId.put(
+        id,
+        service == null
+            ? new Signer(id, key, verifier, null, null, _ -> true, SubjectSpace.ALL)
+            : new Signer(
+                id,
+                key,
+                verifier,
+                service.issuer(),
+                service.audience(),
+                service.roles()::contains,
+                SubjectSpace.of(service, issuers)));
   }
 
   private static JWSVerifier verifierOf(JWK key) throws JOSEException {
@@ -238,17 +246,25 @@ final class TokenKeys {
   List<Signer> signersOf(SignedJWT token) throws JOSEException {
     JWSHeader header = token.getHeader();
     // It pairs algorithm and type of key, so a public key is never taken for a shared secret.
-    JWKMatcher fits = JWKMatcher.forJWSHeader(header);
+    JWKMatcher fits = JWKMatcher.forJWSHeader(new JWSHeader(header.getAlgorithm()));
     List<Signer> signers = new ArrayList<>();
     for (Signer key : byId.values()) {
       if (fits != null
           && fits.matches(key.description())
+          && mayBeSame(header.getKeyID(), key.description().getKeyID())
+          && mayBeSame(
+              header.getX509CertSHA256Thumbprint(), key.description().getX509CertSHA256Thumbprint())
           && key.verifier().supportedJWSAlgorithms().contains(header.getAlgorithm())
           && key.verifier().verify(header, token.getSigningInput(), token.getSignature())) {
         signers.add(key);
       }
     }
     return signers;
+  }
+
+  /** A key's names are optional, in a token's header and in a JWKS alike. */
+  private static boolean mayBeSame(@Nullable Object ofToken, @Nullable Object ofKey) {
+    return ofToken == null || ofKey == null || ofToken.equals(ofKey);
   }
 
   boolean hasSameKeysAs(TokenKeys other) {

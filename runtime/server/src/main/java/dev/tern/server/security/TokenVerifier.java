@@ -15,6 +15,7 @@ import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Utf8;
 import dev.tern.core.access.AccessPolicy;
 import dev.tern.core.access.VerifiedToken;
+import dev.tern.server.config.IssuerConfig.Audience;
 import dev.tern.server.json.JsonCalls;
 import java.text.ParseException;
 import java.time.Instant;
@@ -40,7 +41,7 @@ final class TokenVerifier {
   private static final long LATEST_S = 253_402_300_799L;
 
   private final Supplier<TokenKeys> keys;
-  private final String audience;
+  private final Audience ofCluster;
   private final Runnable onUnknownKey;
   private final Cache<String, VerifiedToken> verified =
       Caffeine.newBuilder()
@@ -52,7 +53,7 @@ final class TokenVerifier {
   TokenVerifier(Supplier<TokenKeys> keys, Runnable onUnknownKey, String audience) {
     this.onUnknownKey = onUnknownKey;
     this.keys = keys;
-    this.audience = audience;
+    this.ofCluster = new Audience(Audience.USUAL_CLAIM, List.of(audience));
   }
 
   /** Throws {@link Invalid}, with no cause, which might quote the token. */
@@ -92,10 +93,10 @@ final class TokenVerifier {
       payload = signed.getPayload().toBytes();
       written = signed.getPayload().toJSONObject();
       claims = JWTClaimsSet.parse(written);
-      roles = claims.getStringListClaim(ROLES);
-      roles = roles == null ? List.of() : List.copyOf(roles);
+      roles = namesIn(claims, ROLES);
     } catch (ParseException | JOSEException | RuntimeException e) {
-      throw refusal("the token is not a signed JWT whose roles, if any, are a list of names");
+      throw refusal(
+          "the token is not a signed JWT whose roles, if any, are a name or a list of names");
     }
     if (signers.isEmpty()) {
       onUnknownKey.run();
@@ -103,7 +104,7 @@ final class TokenVerifier {
     }
     List.of("exp", "nbf", "iat").forEach(name -> checkTime(name, written.get(name)));
     check(claims);
-    TokenKeys.Signer signer = ofIssuer(signers, claims.getIssuer());
+    TokenKeys.Signer signer = ofAudience(ofIssuer(signers, claims.getIssuer()), claims);
     String id = signer.id();
     // A login service has roles of its own, whose holders are players like any other here.
     Set<String> given = roles.stream().filter(signer.gives()).collect(toUnmodifiableSet());
@@ -120,17 +121,47 @@ final class TokenVerifier {
         () -> keys.get().has(id));
   }
 
-  private static TokenKeys.Signer ofIssuer(List<TokenKeys.Signer> signers, @Nullable String named) {
+  /** Some services write a list of one as that one. */
+  private static List<String> namesIn(JWTClaimsSet claims, String claim) throws ParseException {
+    return switch (claims.getClaim(claim)) {
+      case null -> List.of();
+      case String name -> List.of(name);
+      default -> List.copyOf(claims.getStringListClaim(claim));
+    };
+  }
+
+  private static List<TokenKeys.Signer> ofIssuer(
+      List<TokenKeys.Signer> signers, @Nullable String named) {
     String expected = signers.getFirst().issuer();
-    return signers.stream()
-        .filter(it -> Objects.equals(it.issuer(), named))
-        .findFirst()
-        .orElseThrow(
-            () ->
-                refusal(
-                    expected == null
-                        ? "a token of this key must name no issuer (iss), unless security.issuers gives it one"
-                        : "the token's issuer (iss) must be \"" + expected + "\""));
+    List<TokenKeys.Signer> ofIssuer =
+        signers.stream().filter(it -> Objects.equals(it.issuer(), named)).toList();
+    if (ofIssuer.isEmpty()) {
+      throw refusal(
+          expected == null
+              ? "a token of this key must name no issuer (iss), unless security.issuers gives it one"
+              : "the token's issuer (iss) must be \"" + expected + "\"");
+    }
+    return ofIssuer;
+  }
+
+  /** One issuer may have several entries, each with its own audience and roles. */
+  private TokenKeys.Signer ofAudience(List<TokenKeys.Signer> signers, JWTClaimsSet claims) {
+    for (TokenKeys.Signer signer : signers) {
+      Audience wanted = audienceOf(signer);
+      Object given = claims.getClaim(wanted.claim());
+      if (wanted.names().stream()
+          .anyMatch(it -> given instanceof List<?> all ? all.contains(it) : it.equals(given))) {
+        return signer;
+      }
+    }
+    Audience first = audienceOf(signers.getFirst());
+    throw refusal(
+        "the token's audience (%s) must include \"%s\""
+            .formatted(first.claim(), String.join("\" or \"", first.names())));
+  }
+
+  private Audience audienceOf(TokenKeys.Signer signer) {
+    return Objects.requireNonNullElse(signer.audience(), ofCluster);
   }
 
   /** Judges the number as it was written: the library's milliseconds wrap around. */
@@ -142,16 +173,13 @@ final class TokenVerifier {
     }
   }
 
-  private void check(JWTClaimsSet claims) {
+  private static void check(JWTClaimsSet claims) {
     String subject = claims.getSubject();
     if (subject == null || subject.isEmpty() || claims.getExpirationTime() == null) {
       throw refusal("the token needs a subject (sub) and an expiry (exp)");
     }
     if (!Utf8.canEncode(subject)) {
       throw refusal("the token's subject (sub) has half of a surrogate pair");
-    }
-    if (!claims.getAudience().contains(audience)) {
-      throw refusal("the token's audience (aud) must include \"" + audience + "\"");
     }
     if (claims.getNotBeforeTime() != null
         && claims.getNotBeforeTime().toInstant().isAfter(Instant.now().plusSeconds(EARLY_S))) {

@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A node's {@link TokenKeys} as they now are, in its files and at its login services. */
 final class TrustedKeys implements Supplier<TokenKeys>, AutoCloseable {
@@ -20,17 +21,24 @@ final class TrustedKeys implements Supplier<TokenKeys>, AutoCloseable {
   private volatile TokenKeys ofFiles;
   private volatile TokenKeys all;
 
-  /** Throws {@link IllegalArgumentException} if anything is wrong with the files. */
-  TrustedKeys(List<Path> paths, Path operatorKeys, List<IssuerConfig> issuers) {
+  /**
+   * Throws {@link IllegalArgumentException} if anything is wrong with the files.
+   *
+   * @param dataDir where published keys are kept, or null if the folder is not this process's
+   */
+  TrustedKeys(
+      List<Path> paths, Path operatorKeys, List<IssuerConfig> issuers, @Nullable Path dataDir) {
     this.issuers = issuers;
     this.ofFiles = TokenKeys.read(operatorKeys, issuers);
     this.all = ofFiles;
     this.files = new ReloadingFiles<>(paths, () -> readAgain(operatorKeys));
     for (int entry = 0; entry < issuers.size(); entry++) {
       if (issuers.get(entry).jwksUri() instanceof URI uri) {
-        published.put(entry, new PublishedKeys(uri, this::combine));
+        KeptKeys kept = dataDir == null ? null : KeptKeys.of(dataDir, uri);
+        published.put(entry, new PublishedKeys(uri, kept, this::combine));
       }
     }
+    combine();
     published.values().forEach(PublishedKeys::start);
   }
 

@@ -20,6 +20,7 @@ import com.nimbusds.jwt.SignedJWT;
 import com.sun.net.httpserver.HttpServer;
 import dev.tern.api.Identity;
 import dev.tern.api.Invalid;
+import dev.tern.core.access.RenamedKeys;
 import dev.tern.core.access.VerifiedToken;
 import dev.tern.core.schema.Catalog;
 import dev.tern.lanternfall.probe.MultiLogType;
@@ -28,9 +29,11 @@ import dev.tern.server.config.ConfigFile;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetSocketAddress;
+import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.text.ParseException;
 import java.time.Duration;
 import java.time.Instant;
@@ -387,6 +390,101 @@ final class LoginKeysTest {
   }
 
   @Test
+  void aNodeThatRestartsInAnOutageHasTheKeysOfTheLastWeek() throws Exception {
+    byte[] keys = new JWKSet(login).toString().getBytes(StandardCharsets.UTF_8);
+    HttpServer service = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    AtomicBoolean away = new AtomicBoolean();
+    service.createContext(
+        "/",
+        exchange -> {
+          try (exchange) {
+            exchange.sendResponseHeaders(away.get() ? 503 : 200, 0);
+            exchange.getResponseBody().write(keys);
+          }
+        });
+    service.start();
+    String uri = "http://127.0.0.1:" + service.getAddress().getPort();
+    String token = signed(login, "login");
+    try {
+      Path kept = KeptKeys.of(folder.resolve("data"), URI.create(uri)).file();
+      try (NodeAuthentication node = node(publishedAt(uri))) {
+        onceAdmitted(node, token);
+        for (int tries = 0; tries < 1200 && !Files.exists(kept); tries++) {
+          Thread.sleep(100);
+        }
+      }
+      away.set(true);
+
+      assertThat(identityOf(token, publishedAt(uri)).subject()).isNotEmpty();
+      assertRefused(token, publishedAt(uri + "/other"), "not signed");
+      Files.setLastModifiedTime(kept, FileTime.from(Instant.now().minus(Duration.ofDays(8))));
+      assertRefused(token, publishedAt(uri), "not signed");
+      Files.writeString(kept, "{");
+      assertRefused(token, publishedAt(uri), "not signed");
+    } finally {
+      service.stop(0);
+    }
+  }
+
+  @Test
+  void eachIssuerHasItsOwnAudience() throws Exception {
+    write("login.json", login);
+    String issuers =
+        issuer("a")
+            + "audience = [\"web\", \"phone\"]\n"
+            + issuer("b")
+            + "audience = \"client-b\"\n"
+            + issuer("b")
+            + "audience = \"tool\"\naudience_claim = \"client_id\"\n"
+            + issuer("c");
+
+    assertThat(identityOf(meantFor("a", "aud", "phone"), issuers).subject()).isEqualTo("a|ana");
+    assertThat(identityOf(meantFor("b", "aud", "client-b"), issuers).subject()).isEqualTo("b|ana");
+    assertThat(identityOf(meantFor("b", "client_id", "tool"), issuers).subject())
+        .isEqualTo("b|ana");
+    assertThat(identityOf(meantFor("c", "aud", "game"), issuers).subject()).isEqualTo("c|ana");
+    assertThat(rolesOf(admin(), issuers)).containsExactly("admin");
+    assertRefused(meantFor("a", "aud", "client-b"), issuers, "(aud) must include \"web\" or");
+    assertRefused(meantFor("a", "aud", "game"), issuers, "audience");
+    assertRefused(meantFor("b", "aud", "tool"), issuers, "audience");
+    assertRefused(meantFor("c", "aud", "web"), issuers, "audience");
+    assertRefusedAtStart(LOGIN + "audience = []", "a list of names");
+    assertRefusedAtStart(LOGIN + "audience_claim = \"client_id\"", "only beside it");
+  }
+
+  @Test
+  void aKeyNeedNotHaveTheNamesThatAHeaderGivesIt() throws Exception {
+    write("login.json", new RSAKey.Builder(login).keyID(null).build());
+    assertThat(identityOf(meantFor("login", "aud", "game"), LOGIN).subject()).isEqualTo("ana");
+
+    write("login.json", new RSAKey.Builder(login).keyID("another").build());
+    assertRefused(meantFor("login", "aud", "game"), LOGIN, "not signed");
+  }
+
+  private String meantFor(String issuer, String claim, String audience) throws JOSEException {
+    SignedJWT token =
+        new SignedJWT(
+            new JWSHeader.Builder(JWSAlgorithm.RS256)
+                .keyID(login.getKeyID())
+                .x509CertSHA256Thumbprint(login.computeThumbprint())
+                .build(),
+            new JWTClaimsSet.Builder()
+                .issuer(issuer)
+                .subject("ana")
+                .claim(claim, audience)
+                .expirationTime(Date.from(Instant.now().plusSeconds(3600)))
+                .build());
+    token.sign(new RSASSASigner(login));
+    return token.serialize();
+  }
+
+  private void assertRefused(String token, String more, String hint) {
+    assertThatThrownBy(() -> identityOf(token, more))
+        .isInstanceOf(Invalid.class)
+        .hasMessageContaining(hint);
+  }
+
+  @Test
   void aFetchWhoseAnswerDripsIsGivenUpAndMadeAgain() throws Exception {
     byte[] keys = new JWKSet(login).toString().getBytes(StandardCharsets.UTF_8);
     AtomicBoolean drips = new AtomicBoolean(true);
@@ -481,7 +579,7 @@ final class LoginKeysTest {
         token_keys = "token-keys.json"
         """;
     Path file = Files.writeString(folder.resolve("node.toml"), settings + more);
-    return new NodeAuthentication(ConfigFile.read(file), new Catalog(List.of()));
+    return new NodeAuthentication(ConfigFile.read(file), new Catalog(List.of()), RenamedKeys.NONE);
   }
 
   private String admin() {

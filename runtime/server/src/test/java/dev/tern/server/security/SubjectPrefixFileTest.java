@@ -80,6 +80,6 @@ final class SubjectPrefixFileTest {
   }
 
   private static IssuerConfig issuer(@Nullable String name, @Nullable String prefix) {
-    return new IssuerConfig(name, Path.of("keys.json"), null, Set.of(), prefix);
+    return new IssuerConfig(name, Path.of("keys.json"), null, Set.of(), prefix, null);
   }
 }

@@ -93,13 +93,21 @@ class TokenVerifierTest {
   }
 
   @Test
+  void aLoneRoleMayBeAString() throws JOSEException {
+    assertThat(tokens.verify(signed(claims().claim("roles", "judge"))).identity().roles())
+        .containsExactly("judge");
+    assertThat(tokens.verify(signed(claims().claim("roles", "admin"))).identity().roles())
+        .isEmpty();
+  }
+
+  @Test
   void eachClaimIsChecked() throws JOSEException {
     assertRefused(signed(claims().expirationTime(inSeconds(-1))), "expired");
     assertRefused(signed(claims().expirationTime(null)), "exp");
     assertRefused(signed(claims().notBeforeTime(inSeconds(300))), "nbf");
     assertRefused(signed(claims().audience("another-game")), "aud");
     assertRefused(signed(claims().issuer("someone")), "iss");
-    assertRefused(signed(claims().claim("roles", "admin")), "roles");
+    assertRefused(signed(claims().claim("roles", 7)), "roles");
     // An empty subject is the anonymous caller of an open cluster, who may do anything.
     assertRefused(signed(claims().subject("")), "sub");
     assertRefused(signed(claims().subject(null)), "sub");

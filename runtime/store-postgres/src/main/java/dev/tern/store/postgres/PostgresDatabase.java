@@ -38,13 +38,23 @@ public record PostgresDatabase(String url, String schema, String identity, boole
           AND (current_setting('synchronous_standby_names') <> ''
             OR NOT current_setting('tern.needs_standby')::boolean)) = 1""";
 
-  /** The one that asks counts as free. */
+  /**
+   * The least of what the server, the role and the database allow. A superuser is held only to the
+   * first. The one that asks counts as free.
+   */
   private static final String FREE_CONNECTIONS =
       """
-      SELECT current_setting('max_connections')::int + 1 - sum(numbackends)
-        - CASE WHEN current_setting('is_superuser')::boolean THEN 0
-          ELSE current_setting('superuser_reserved_connections')::int END
-      FROM pg_stat_database""";
+      SELECT 1 + least(
+        current_setting('max_connections')::int - (SELECT sum(numbackends) FROM pg_stat_database)
+          - CASE WHEN rolsuper THEN 0
+            ELSE current_setting('superuser_reserved_connections')::int
+              + coalesce(current_setting('reserved_connections', true)::int, 0) END,
+        CASE WHEN NOT rolsuper AND rolconnlimit >= 0 THEN
+          rolconnlimit - (SELECT count(*) FROM pg_stat_activity WHERE usename = rolname) END,
+        CASE WHEN NOT rolsuper AND datconnlimit >= 0 THEN
+          datconnlimit - pg_stat_get_db_numbackends(d.oid) END)
+      FROM pg_roles, pg_database d
+      WHERE rolname = session_user AND datname = current_database()""";
 
   /** Seconds of silence after which a server is given up, and the URL is tried afresh. */
   private static final String SILENCE_S = "10";

@@ -58,6 +58,17 @@ final class PostgresOpenConnectionsIT {
   }
 
   @Test
+  void theLimitsOfARoleAndOfItsDatabaseCountToo() throws SQLException {
+    server.execute("CREATE ROLE studio LOGIN CONNECTION LIMIT 7");
+    String url = server.url().replaceFirst("user=\\w+", "user=studio");
+    assertThat(PostgresDatabase.freeConnections(url)).isEqualTo(7);
+
+    server.execute("ALTER DATABASE postgres CONNECTION LIMIT 5");
+    assertThat(PostgresDatabase.freeConnections(url)).isBetween(1, 5);
+    assertThat(PostgresDatabase.freeConnections(server.url())).isGreaterThan(7);
+  }
+
+  @Test
   void anOldNodeDoesNotWriteIntoTheSchemaThatTookThePlaceOfItsOwn() throws SQLException {
     try (PostgresStore old = open()) {
       fence(old, 1);
