@@ -44,3 +44,5 @@ Pages are frozen during a bequest, since the heir may get any mixture of what tw
   A host tells such an id by its sequence, which is the number plus 2^48, and that makes an account some 30 bytes larger.
 - A player's last verdict is never acknowledged, so it is kept for a week if the host has room.
 - A player with over 16 KiB of rejections or untaken results stays in the header.
+
+A crowd's updates have [since been pooled](pooled-updates.md), which is the third option above without its acknowledgements.

@@ -22,3 +22,10 @@ thumbprints of the keys that `tern certs` made, so a key that is added by hand i
 
 `roles` must be written, even if empty. A default of "all but Tern's three" would let a provider's "moderator" match a rule of that name, and a default of none would quietly
 demote a studio's moderators. A role that is not listed is dropped, and the token is still good: the provider's own admins play the game too.
+
+## Real providers
+
+Scripts that played OpenID providers found four faults. Each issuer now has its own audience, since an ID token's `aud` is a client id that its provider chose. A lone role may be a string, and a key need not have the `kid` or thumbprint that a header gives it.
+
+A node that restarted while its login service was away was ready, and called good tokens bad. To stay unready would have let that service's outage take a region down in a rolling upgrade.
+So a node keeps the published keys in its data folder, and starts with them if they are under a week old. A new node in such an outage still answers 401.
