@@ -132,11 +132,6 @@ public abstract class Activation implements PendingWork.Chore {
   /** Whether all that is unfinished is an everyday wait, which needs no visit unless it lasts. */
   protected abstract boolean patient();
 
-  /** For how long after a visit it needs no other, unless a turn leaves it impatient. */
-  protected long pauseMs(long nowMs) {
-    return patient() ? PendingWork.LONGEST_PAUSE_MS : 0;
-  }
-
   /** Repeats whatever has gone unanswered for too long. */
   protected abstract void pursue(long nowMs);
 
@@ -467,8 +462,8 @@ public abstract class Activation implements PendingWork.Chore {
           && !shard.closed()
           && dormancy(nowMs) instanceof WakeConditions it) {
         fallDormant(it);
-      } else if (phase == Phase.READY && unfinished()) {
-        pause(pauseMs(nowMs));
+      } else if (phase == Phase.READY && unfinished() && patient()) {
+        pause();
       }
     } else if (usedLately) {
       usedLately = false;
@@ -479,10 +474,10 @@ public abstract class Activation implements PendingWork.Chore {
   }
 
   /** Where memory is short, a repeat or a turn to dormancy that comes late would hold some. */
-  private void pause(long pauseMs) {
-    if (pauseMs > 0 && !host.budgets().pool().halfUsed()) {
+  private void pause() {
+    if (!host.budgets().pool().halfUsed()) {
       enlisted = false;
-      postponed = host.chores().addAfter(pauseMs, this);
+      postponed = host.chores().addAfterPause(this);
     }
   }
 

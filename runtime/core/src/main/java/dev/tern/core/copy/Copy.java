@@ -4,7 +4,6 @@ import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Answer;
 import dev.tern.core.ActorId;
-import dev.tern.core.Check;
 import dev.tern.core.activation.Activation;
 import dev.tern.core.activation.Activations;
 import dev.tern.core.activation.WakeConditions;
@@ -19,7 +18,6 @@ import dev.tern.core.link.ShardMessage.Received;
 import dev.tern.core.link.ShardMessage.Results;
 import dev.tern.core.link.ShardMessage.ToCopy;
 import dev.tern.core.port.Peer;
-import dev.tern.core.sequencer.UpdateBatch;
 import dev.tern.core.shard.CallAttempt;
 import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.sight.ActorInspection;
@@ -58,16 +56,13 @@ public final class Copy extends Activation {
   private final ConfirmedKeys confirmedKeys;
   private final EmptyViewGuard emptyView;
   private final ViewSnapshots snapshots;
-  private final CopyHeaderParts headerParts;
+  private final CopyContents contents;
 
   /** Takes the call of a task, and whether the actor's deletion has been confirmed. */
   private final BiConsumer<CallAttempt, Boolean> tasks;
 
   private @Nullable StorelessCopy standIn;
   private boolean hasTail;
-
-  /** The position of the last update whose verdict has been saved. */
-  private long savedVerdicts;
 
   public Copy(
       Activations<?> among,
@@ -134,7 +129,7 @@ public final class Copy extends Activation {
     anteroom =
         new HeldCalls(
             shard, this, subscription, pushed, floor, view, readings, this::serve, this::thaw);
-    headerParts =
+    CopyHeaderParts headerParts =
         new CopyHeaderParts(
             shard,
             prefix,
@@ -147,6 +142,7 @@ public final class Copy extends Activation {
             accountPages,
             markPages);
     snapshots = new ViewSnapshots(shard, this, journal, view, saves, this::basis);
+    contents = new CopyContents(headerParts, journal, results, snapshots);
   }
 
   /** Runs an update, a run of them, or a query of the tentative or confirmed view. */
@@ -276,7 +272,7 @@ public final class Copy extends Activation {
   }
 
   private void expirePages() {
-    if (headerParts.anyPageExpiring()) {
+    if (contents.anyPageExpiring()) {
       saves.soon();
     }
   }
@@ -333,7 +329,7 @@ public final class Copy extends Activation {
     return CopyHeader.read(StoredState.load(stored).header()).sequencer();
   }
 
-  public void receive(ToCopy news) {
+  public void receive(ToCopy news, boolean watched) {
     switch (news) {
       case Ahead it -> {
         journal.sequencerAtWork();
@@ -342,7 +338,7 @@ public final class Copy extends Activation {
       case Results it -> results.store(it, pushed.decided(), journal.closedThrough());
       case Received it -> journal.take(it);
       case Push it -> {
-        pushes.take(it, use.tooOldToFollow());
+        pushes.take(it, use.tooOldToFollow(), watched);
         noteAge();
         thaw();
       }
@@ -350,8 +346,8 @@ public final class Copy extends Activation {
   }
 
   /** See {@link IdleCopyPush}. */
-  void receiveAgain(Push push, long arrivedMs) {
-    receive(push);
+  void receiveAgain(Push push, long arrivedMs, boolean watched) {
+    receive(push, watched);
     pushed.waitingSince(arrivedMs);
   }
 
@@ -372,7 +368,8 @@ public final class Copy extends Activation {
   public boolean drained() {
     return loaded()
         && !results.anyKept()
-        && ((journal.isEmpty() && saves.clean()) || receipts.noneIssuedBeyond(savedVerdicts));
+        && ((journal.isEmpty() && saves.clean())
+            || receipts.noneIssuedBeyond(contents.savedVerdicts()));
   }
 
   /** Whether any has updates that can get no verdict until a partition heals. */
@@ -411,14 +408,12 @@ public final class Copy extends Activation {
 
   @Override
   protected void readBeside(StoredState stored, Runnable then) {
-    headerParts.loadPages(CopyHeader.read(stored.header()), () -> confirmedKeys.whenLoaded(then));
+    contents.loadPages(stored, () -> confirmedKeys.whenLoaded(then));
   }
 
   @Override
   protected void restore(StoredState image) {
-    CopyHeader header = CopyHeader.read(image.header());
-    headerParts.restore(header, image.state());
-    savedVerdicts = header.position();
+    contents.restore(image);
   }
 
   @Override
@@ -428,13 +423,7 @@ public final class Copy extends Activation {
 
   @Override
   protected void restoreEntry(byte[] entry) {
-    if (StoredResults.isEntry(entry)) {
-      results.restore(entry, savedVerdicts);
-      return;
-    }
-    UpdateBatch batch = UpdateBatch.of(entry);
-    journal.restore(batch);
-    numbered.restore(batch);
+    contents.restoreEntry(entry);
     reweigh();
   }
 
@@ -554,14 +543,10 @@ public final class Copy extends Activation {
 
   /** Caches the prefix and trims the journal in one batch, and returns the header's size. */
   private int persist() {
-    Check.that(
-        pushed.position() <= journal.accepted(),
-        "a copy has verdicts on updates that it never accepted");
-    pushed.prepareSave();
-    results.prepareSave();
+    contents.recordVerdicts();
     noteAge();
-    CopyHeader header = headerParts.prepareSave();
-    if (headerParts.anyPageExpiring()) {
+    CopyHeader header = contents.prepareHeader();
+    if (contents.anyPageExpiring()) {
       shard.afterCommit(pinned(this::expirePages));
     }
     if (image().header().length == 0) {
@@ -569,10 +554,7 @@ public final class Copy extends Activation {
     }
     byte[] change = prefix.takeChange(image().state());
     save(header.toBytes(host.scratch()), prefix.state(), change);
-    savedVerdicts = pushed.decided();
-    journal.trim(savedVerdicts);
-    results.trim(savedVerdicts);
-    snapshots.headerSaved();
+    contents.trim();
     pushed.showOnceSaved();
     if (subscription.settling() || subscription.catchingUp()) {
       shard.afterCommit(pinned(this::thaw));

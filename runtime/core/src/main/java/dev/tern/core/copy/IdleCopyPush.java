@@ -75,12 +75,12 @@ public final class IdleCopyPush extends RestingSave<Copy> {
   protected void confirmed() {
     subscription.send(
         new Cached(
-            push.actor(), push.subscription(), push.version(), push.position(), true, !watched));
+            push.actor(), push.subscription(), push.version(), push.position(), true, watched));
   }
 
   @Override
   protected void repeatAt(Copy copy) {
     shard.host().stats().add(HostStats.Event.PUSH_TAKEN_AGAIN);
-    copy.receiveAgain(push, subscription.activatedAtMs());
+    copy.receiveAgain(push, subscription.activatedAtMs(), watched);
   }
 }

@@ -24,6 +24,8 @@ final class PushReceiver {
   /** What had been received when the subscription last changed. */
   private long renewalSerial;
 
+  private boolean watched;
+
   PushReceiver(
       Shard shard,
       ActorId id,
@@ -42,7 +44,8 @@ final class PushReceiver {
   }
 
   /** {@code idle} says that no caller has used the copy for so long that it need not follow. */
-  void take(Push push, boolean idle) {
+  void take(Push push, boolean idle, boolean isWatched) {
+    watched = isWatched;
     if (push.sequencer().era() < subscription.sequencer().era()) {
       return;
     }
@@ -142,7 +145,7 @@ final class PushReceiver {
     if (owedAck != 0) {
       Cached ack =
           new Cached(
-              id, owedAck, prefix.version(), pushed.decided(), subscription.number() != 0, false);
+              id, owedAck, prefix.version(), pushed.decided(), subscription.number() != 0, watched);
       owedAck = 0;
       shard.afterCommit(() -> subscription.send(ack));
     }

@@ -440,15 +440,16 @@ final class OpenShard {
     if (news instanceof ShardMessage.Push push) {
       confirmedKeys.add(push.actor(), push.sequencer(), push.keys());
     }
-    if (!savesAtRest(news)) {
-      visitCopy(news.actor(), copy -> copy.receive(news));
+    boolean watched = topics != null && topics.watches(news.actor());
+    if (!savesAtRest(news, watched)) {
+      visitCopy(news.actor(), copy -> copy.receive(news, watched));
     }
   }
 
-  private boolean savesAtRest(ShardMessage.ToCopy news) {
+  private boolean savesAtRest(ShardMessage.ToCopy news, boolean watched) {
     return news instanceof ShardMessage.Push push
         && catalog.type(push.actor().type()) instanceof ActorType<?> type
-        && IdleCopyPush.take(copies, type, push, topics != null && topics.watches(push.actor()));
+        && IdleCopyPush.take(copies, type, push, watched);
   }
 
   void followOwners() {

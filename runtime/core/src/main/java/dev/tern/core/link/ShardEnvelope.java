@@ -158,7 +158,7 @@ public record ShardEnvelope(int from, int to, int shard, CommitStamp postmark, S
               .writeBytes(it.batch());
       case Cached it -> {
         begin(11, it, out).writeVarLong(it.subscription()).writeVarLong(it.version());
-        out.writeVarLong(it.position()).writeBoolean(it.following()).writeBoolean(it.idle());
+        out.writeVarLong(it.position()).writeBoolean(it.following()).writeBoolean(it.watched());
       }
       case Push it -> {
         it.sequencer().write(begin(12, it, out));

@@ -192,7 +192,7 @@ public sealed interface ShardMessage {
    * Says what a copy has durably taken: a version, and its region's verdicts up to a position.
    *
    * @param following false to end the subscription
-   * @param idle whether the copy is at rest and unwatched, so that one push at a time will do
+   * @param watched unless the copy is, one push of news at a time will do
    */
   record Cached(
       ActorId actor,
@@ -200,7 +200,7 @@ public sealed interface ShardMessage {
       long version,
       long position,
       boolean following,
-      boolean idle)
+      boolean watched)
       implements ToSequencer {}
 
   /**

@@ -473,11 +473,6 @@ public final class OwnershipRecord extends Activation {
   }
 
   @Override
-  protected long pauseMs(long nowMs) {
-    return patient() && sequencer() instanceof Sequencer it ? it.feed().pauseMs(nowMs) : 0;
-  }
-
-  @Override
   protected boolean putAway() {
     return occupied() && !resident().keepsCallsWaiting() && ownership.putAway().take(this);
   }

@@ -13,7 +13,6 @@ import dev.tern.core.link.ShardMessage.Cached;
 import dev.tern.core.link.ShardMessage.Push;
 import dev.tern.core.link.ShardMessage.Subscribe;
 import dev.tern.core.shard.LinkFlow;
-import dev.tern.core.shard.PendingWork;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.state.StoredState;
@@ -157,16 +156,6 @@ public final class CopyReplicator {
       follower.catchUpFrom(follower.cachedVersion);
     }
     return follower.pushes;
-  }
-
-  /** How long {@link #pursue} can wait. News that is held later is due after the longest pause. */
-  public long pauseMs(long nowMs) {
-    long untilMs = nowMs + PendingWork.LONGEST_PAUSE_MS;
-    for (CopyProgress follower : followers) {
-      untilMs =
-          Math.min(untilMs, follower.pushes == null ? untilMs : follower.pushes.heldUntilMs());
-    }
-    return untilMs - nowMs;
   }
 
   /**
@@ -316,7 +305,7 @@ public final class CopyReplicator {
       if (progress) {
         queue.answered();
       }
-      queue.acknowledged(follower.cachedVersion, message.idle());
+      queue.acknowledged(follower.cachedVersion, message.watched());
     }
     if (!message.following()
         && follower.following

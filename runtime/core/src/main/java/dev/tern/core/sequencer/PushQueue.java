@@ -28,7 +28,7 @@ final class PushQueue extends LinkFlow {
   private static final int NEWS_HELD_MS = 300;
 
   enum Kind {
-    /** It has no verdicts, so it may wait for an idle copy to acknowledge the one before. */
+    /** It has no verdicts, so it may wait for an unwatched copy to acknowledge the one before. */
     NEWS,
     PROMPT,
     /** It brings all that the copy has not acknowledged. */
@@ -41,10 +41,12 @@ final class PushQueue extends LinkFlow {
   private final List<Queued> queue = new ArrayList<>(1);
   private long serial;
 
-  /** The versions that have left, and that the copy had when it last said that it was idle. */
+  /**
+   * The versions that have left, and that the copy had when it last said that nobody watches it.
+   */
   private long sentVersion = CopyProgress.UNKNOWN;
 
-  private long idleAtVersion = Long.MAX_VALUE;
+  private long unwatchedAtVersion = Long.MAX_VALUE;
   private long heldUntilMs = Long.MAX_VALUE;
 
   PushQueue(Shard shard, ActorId id) {
@@ -90,14 +92,9 @@ final class PushQueue extends LinkFlow {
     return false;
   }
 
-  void acknowledged(long cachedVersion, boolean idle) {
-    idleAtVersion = idle ? cachedVersion : Long.MAX_VALUE;
+  void acknowledged(long cachedVersion, boolean watched) {
+    unwatchedAtVersion = watched ? Long.MAX_VALUE : cachedVersion;
     wake();
-  }
-
-  /** When news that is held must leave all the same, on a {@link #wake}. */
-  long heldUntilMs() {
-    return heldUntilMs;
   }
 
   @Override
@@ -154,7 +151,7 @@ final class PushQueue extends LinkFlow {
 
   private boolean isHeld() {
     if (queue.getFirst().kind() != Kind.NEWS
-        || idleAtVersion >= sentVersion
+        || unwatchedAtVersion >= sentVersion
         || shard.lease().ending()) {
       heldUntilMs = Long.MAX_VALUE;
       return false;
@@ -163,8 +160,9 @@ final class PushQueue extends LinkFlow {
     if (heldUntilMs == Long.MAX_VALUE) {
       shard.host().stats().add(HostStats.Event.PUSH_HELD);
       heldUntilMs = nowMs + NEWS_HELD_MS;
+      shard.schedule(NEWS_HELD_MS, this::wake);
     } else if (nowMs >= heldUntilMs) {
-      idleAtVersion = Long.MAX_VALUE;
+      unwatchedAtVersion = Long.MAX_VALUE;
       heldUntilMs = Long.MAX_VALUE;
     }
     return heldUntilMs != Long.MAX_VALUE;

@@ -193,7 +193,7 @@ public final class Sequencer {
       feed.cached(
           follower,
           new Cached(
-              activation.id(), follower.subscription, CopyProgress.UNKNOWN, before, false, false));
+              activation.id(), follower.subscription, CopyProgress.UNKNOWN, before, false, true));
     }
     batches.forEach(batch -> room.admit(follower, batch));
     orderer.scheduleSlice();

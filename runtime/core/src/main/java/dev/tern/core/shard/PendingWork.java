@@ -40,10 +40,8 @@ public final class PendingWork {
   /** Longer than most round trips with their commit, and less than half the wait for a repeat. */
   private static final int POSTPONED_MS = 300;
 
-  /**
-   * The longest that a chore may sit out. A repeat after 800 ms is then late by a third at most.
-   */
-  public static final int LONGEST_PAUSE_MS = 250;
+  /** How long a chore sits out. A repeat after 800 ms is then late by a third at most. */
+  private static final int PAUSE_MS = 250;
 
   private static final int VISITS_A_ROUND = 3000;
 
@@ -62,7 +60,7 @@ public final class PendingWork {
 
   /** A timing wheel: for each of the next rounds, the chores whose pause ends with it. */
   private final List<List<Postponed>> paused =
-      Stream.<List<Postponed>>generate(ArrayList::new).limit(LONGEST_PAUSE_MS / PERIOD_MS).toList();
+      Stream.<List<Postponed>>generate(ArrayList::new).limit(PAUSE_MS / PERIOD_MS).toList();
 
   private int nextRound;
   private int pausedCount;
@@ -91,11 +89,10 @@ public final class PendingWork {
     return added;
   }
 
-  /** Adds a chore that has nothing to do for so long, up to {@link #LONGEST_PAUSE_MS}. */
-  public Postponed addAfter(long pauseMs, Chore chore) {
-    int rounds = Math.clamp(Math.ceilDiv(pauseMs, PERIOD_MS), 1, paused.size());
+  /** Adds a chore that has nothing to do for a while. */
+  public Postponed addAfterPause(Chore chore) {
     Postponed added = new Postponed(chore);
-    paused.get((nextRound + rounds - 1) % paused.size()).add(added);
+    paused.get((nextRound + paused.size() - 1) % paused.size()).add(added);
     pausedCount++;
     schedule();
     return added;

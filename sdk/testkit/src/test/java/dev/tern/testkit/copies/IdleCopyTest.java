@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.api.spi.Answer;
 import dev.tern.core.ActorId;
 import dev.tern.core.caller.CallerSettings;
+import dev.tern.core.link.ShardEnvelope;
+import dev.tern.core.link.ShardMessage.Push;
 import dev.tern.core.schema.Catalog;
 import dev.tern.core.shard.HostStats;
 import dev.tern.core.shard.StoreKeys;
@@ -85,6 +87,26 @@ final class IdleCopyTest {
 
     assertThat(cluster.count(HostStats.Event.PUSH_SAVED_AT_REST)).isLessThan(50);
     assertThat(read()).isEqualTo(text);
+  }
+
+  @Test
+  void andSoItDoesIfUpdatesOfItsOwnRegionKeepItAwake() {
+    int[] pushes = {0};
+    cluster
+        .internet()
+        .onSend(
+            (_, message) ->
+                pushes[0] +=
+                    message instanceof ShardEnvelope it && it.body() instanceof Push ? 1 : 0);
+    cluster.links().delayByMs(30);
+    for (int i = 0; i < 100; i++) {
+      (i % 5 == 0 ? reader : writer).caller().call(CorkboardRef.Requests.pin(KEY, "n"), _ -> {});
+      world.runForMs(20);
+    }
+    world.runForMs(1500);
+
+    assertThat(pushes[0]).isLessThan(50);
+    assertThat(read()).isEqualTo("n".repeat(100) + text);
   }
 
   @Test
