@@ -67,7 +67,7 @@ final class RebaseTest {
     scenario.world.runForMs(100);
 
     // The backlog drains, while a rebase waits for a part of it that was spilled.
-    holdsScan = () -> scans.isEmpty() && count(HostStats.Event.SHADOW_REBASE) > 0;
+    holdsScan = () -> scans.isEmpty() && count(HostStats.Event.SHADOW_REBASE) > 0 && isOfRebase();
     scenario.cluster.internet().onSend((_, message) -> note(message));
     scenario.heal();
     // The burst is held back for a while, so that its verdicts come in a push of their own.
@@ -95,6 +95,12 @@ final class RebaseTest {
     Answer view = scenario.call(scenario.inEast, TickerRef.Requests.ticks(KEY)).getFirst();
     assertThat(TickerType.TICKS.decode(requireNonNull(((Answer.Tentative) view).result())))
         .isEqualTo(ticks);
+  }
+
+  /** The journal's sender reads the same batches, and must not be held. */
+  private static boolean isOfRebase() {
+    return StackWalker.getInstance()
+        .walk(frames -> frames.anyMatch(it -> it.getClassName().endsWith(".RebaseRunner")));
   }
 
   private void note(Message message) {
