@@ -11,6 +11,7 @@ import dev.tern.store.raft.StoreNode;
 import dev.tern.store.raft.config.StoreSettings;
 import dev.tern.store.raft.group.ReplicaHealth;
 import dev.tern.store.raft.group.log.DurableFolders;
+import dev.tern.store.raft.node.ReplicaPurge;
 import dev.tern.store.raft.node.ReplicaPurge.PurgeProgress;
 import dev.tern.store.raft.standby.GuestDesk;
 import dev.tern.store.raft.table.AtomicFolders;
@@ -181,7 +182,7 @@ final class GuestStores implements GuestDesk, AutoCloseable {
           && guest.store() instanceof StoreNode store)) {
         all.add(
             CompletableFuture.completedFuture(
-                new PurgeProgress("has " + folder + ", which does not run", List.of(), 0)));
+                PurgeProgress.waitingFor("has " + folder + ", which does not run")));
       } else if (topology.gone(id.region())) {
         if (lingersSinceNanos.get(id) instanceof Long since
             && System.nanoTime() - since > LEAST_LINGER.toNanos()) {
@@ -189,14 +190,20 @@ final class GuestStores implements GuestDesk, AutoCloseable {
         }
         all.add(
             CompletableFuture.completedFuture(
-                new PurgeProgress("has " + folder + ", of a region that has gone", List.of(), 0)));
+                PurgeProgress.waitingFor("has " + folder + ", of a region that has gone")));
       } else if (guest.whole() == null) {
         boolean spare =
             Objects.requireNonNull(topology.region(id.region())).standby().spare() == region;
-        Map<Integer, Long> marks = spare ? order.positions() : order.marks();
-        if (!marks.isEmpty()) {
+        if (spare && !order.positions().isEmpty()) {
           all.add(
-              store.purge(order.shard(), marks.getOrDefault(id.region(), Long.MAX_VALUE), spare));
+              store.purgeAsSpare(
+                  order.positions().getOrDefault(id.region(), Map.of(0, ReplicaPurge.NO_MARK))));
+        } else if (!spare && !order.marks().isEmpty()) {
+          all.add(
+              store.purge(
+                  order.shard(),
+                  order.marks().getOrDefault(id.region(), ReplicaPurge.NO_MARK),
+                  true));
         }
       }
     }

@@ -97,12 +97,13 @@ final class StoredMarkRounds {
         LateBatch.write(batches, number, mark, previous.sequence(), writes);
       }
     }
-    if (marks.isEmpty()) {
+    List<LocalWitness> witnesses = apart(group, marks);
+    if (marks.isEmpty() || witnesses.isEmpty()) {
       return WitnessWait.NO_TICKET;
     }
     LogVector needs = store.shipping() instanceof Shipping it ? it.seen() : LogVector.NONE;
     return send(
-        first(group),
+        first(group, witnesses),
         marks,
         stored.toBytes(),
         needs.write(new Output(32)).toBytes(),
@@ -187,8 +188,7 @@ final class StoredMarkRounds {
     List.copyOf(open).forEach(Round::tellAll);
   }
 
-  private LocalWitness first(int group) {
-    List<LocalWitness> witnesses = apart(group);
+  private LocalWitness first(int group, List<LocalWitness> witnesses) {
     LocalWitness first = speeds.first(group, witnesses);
     if (++toldFirst % PROBE_ONE_IN == 0) {
       witnesses.stream()
@@ -205,6 +205,16 @@ final class StoredMarkRounds {
     unanswered.put(++lastTicket, new Sent(to, loop.nanos(), told));
     exchange.send(to, new ShardMessage.HoldMarks(lastTicket, marks, needs, batches));
     return lastTicket;
+  }
+
+  /** A shard that has just moved may still be in the commits of its last group. */
+  private List<LocalWitness> apart(int group, List<Told> marks) {
+    List<LocalWitness> found = apart(group);
+    for (int i = 0; i < marks.size(); i++) {
+      int own = store.groupOf(marks.get(i).shard().number());
+      found = own == group ? found : found.stream().filter(apart(own)::contains).toList();
+    }
+    return found;
   }
 
   /** The group's witnesses that share a node neither with this host nor with a replica. */
@@ -262,16 +272,17 @@ final class StoredMarkRounds {
     }
 
     void tellFirst() {
-      if (apart(group).isEmpty()) {
+      List<LocalWitness> witnesses = apart(group, marks);
+      if (witnesses.isEmpty()) {
         end();
       } else {
-        long ticket = tell(first(group));
+        long ticket = tell(first(group, witnesses));
         await(ticket, unanswered.lastEntry().getValue());
       }
     }
 
     void tellAll() {
-      List<LocalWitness> witnesses = apart(group);
+      List<LocalWitness> witnesses = apart(group, marks);
       awaitedTicket = NO_TICKET;
       if (witnesses.isEmpty() || isWitnessed()) {
         end();

@@ -21,6 +21,7 @@ import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
@@ -92,8 +93,8 @@ public final class BufferedTables implements Tables {
 
   private final RocksDatabase database;
   private final AppliedState progress;
-  private final long memoryBytes;
-  private final long overlayBytes;
+  private final LongSupplier shareBytes;
+  private final double overlayPart;
   private final SlabPool slabs = new SlabPool();
 
   private final MemtablePrefetch prefetch = new MemtablePrefetch(new Memtable(slabs));
@@ -127,10 +128,17 @@ public final class BufferedTables implements Tables {
 
   public BufferedTables(Path folder, BlockCache cache, long memoryBytes, Compaction compaction)
       throws IOException {
+    this(folder, cache, () -> memoryBytes, compaction);
+  }
+
+  /** With memory that changes as the node's other replicas come and go. */
+  public BufferedTables(
+      Path folder, BlockCache cache, LongSupplier shareBytes, Compaction compaction)
+      throws IOException {
     database = new RocksDatabase(folder, cache, UNUSED_MEMTABLE_BYTES, compaction, true);
     // A little different on each replica, so that they do not all fold at the same entry.
-    overlayBytes = (long) (memoryBytes * ThreadLocalRandom.current().nextDouble(0.6, 0.67));
-    this.memoryBytes = memoryBytes;
+    overlayPart = ThreadLocalRandom.current().nextDouble(0.6, 0.67);
+    this.shareBytes = shareBytes;
     Arrays.setAll(shardLocks, shard -> new ReentrantLock());
     layers = new Layers(new Memtable(slabs), List.of(), database.pin());
     try {
@@ -152,7 +160,8 @@ public final class BufferedTables implements Tables {
     try {
       requireWholeEntries();
       long heldBytes = layers.bytes();
-      if (layers.open().bytes() >= overlayBytes || heldBytes >= memoryBytes) {
+      long memoryBytes = shareBytes.getAsLong();
+      if (layers.open().bytes() >= memoryBytes * overlayPart || heldBytes >= memoryBytes) {
         retryFailedFold();
         awaitFold();
         freeze(null);
