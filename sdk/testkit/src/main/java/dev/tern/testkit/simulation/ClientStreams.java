@@ -2,13 +2,16 @@ package dev.tern.testkit.simulation;
 
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
+import dev.tern.core.NumberedKey;
 import dev.tern.core.caller.UpdateStream;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.history.Operation;
 import dev.tern.testkit.history.ProbedActor;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +23,8 @@ final class ClientStreams {
 
   private final IdentityHashMap<SimClient, Numbered> byClient = new IdentityHashMap<>();
   private final Map<Told, Long> highestVersions = new HashMap<>();
+
+  private final Set<NumberedKey> sent = new HashSet<>();
 
   void call(SimClient client, Operation operation, Request request, Consumer<Answer> listener) {
     int next = byClient.size() + 1;
@@ -36,8 +41,11 @@ final class ClientStreams {
           }
           listener.accept(answer);
         };
+    boolean fresh = NumberedKey.of(request) instanceof NumberedKey key && sent.add(key);
     if (stream.socket() == null) {
       client.caller().call(request, noting);
+    } else if (fresh) {
+      client.callFresh(request, stream.socket(), noting);
     } else {
       client.caller().call(request, stream.socket(), noting);
     }
