@@ -7,8 +7,9 @@ package dev.tern.core.copy;
  * off, and serves on.
  *
  * <p>Age that comes of a silence says nothing of what the sequencer can do. So a backlog counts as
- * old only if it was when the sequencer was last heard, and one that grew old during a cut, a
- * failover or a handover is first given time to drain.
+ * old only if it was when the sequencer was last heard. The age that it had at the end of a cut, a
+ * failover or a handover is forgiven, and that runs out as fast as throttling would work it off. A
+ * drain that is ahead of that refuses nothing, however unevenly its verdicts come.
  *
  * <p>Nor does age that comes of a slow store or standby, the sequencer's or the region's own. A
  * backlog may be older by several of its commits, and is still bounded if the store never recovers.
@@ -45,7 +46,7 @@ final class BacklogThrottle {
   private long heardAtMs = Long.MIN_VALUE / 2;
   private boolean oldWhenHeard;
   private boolean interrupted;
-  private long drainsUntilMs = Long.MIN_VALUE;
+  private long forgivenUntilMs = Long.MIN_VALUE / 2;
 
   private long earned;
 
@@ -54,7 +55,6 @@ final class BacklogThrottle {
         && earned < PRICE
         && waitingUpdates > LEAST_UPDATES
         && old(waitedMs, nowMs)
-        && nowMs >= drainsUntilMs
         && nowMs - heardAtMs < SILENCE_MS;
   }
 
@@ -76,7 +76,9 @@ final class BacklogThrottle {
   void sequencerAtWork(long waitedMs, long nowMs) {
     boolean wasSilent = Math.min(waitedMs, nowMs - heardAtMs) > INTERRUPTION_MS;
     if (interrupted || (wasSilent && !oldWhenHeard)) {
-      drainsUntilMs = nowMs + OLD_MS;
+      forgivenUntilMs = nowMs + PRICE * waitedMs;
+    } else if (waitedMs <= OLD_MS) {
+      forgivenUntilMs = Math.min(forgivenUntilMs, nowMs + PRICE * waitedMs);
     }
     interrupted = false;
     heardAtMs = nowMs;
@@ -90,7 +92,9 @@ final class BacklogThrottle {
   }
 
   private boolean old(long waitedMs, long nowMs) {
-    return waitedMs > OLD_MS + Math.max(0, excusedUntilMs - nowMs) / EXCUSE_LASTS;
+    long excusedMs = Math.max(0, excusedUntilMs - nowMs) / EXCUSE_LASTS;
+    long forgivenMs = Math.max(0, forgivenUntilMs - nowMs) / PRICE;
+    return waitedMs > OLD_MS + excusedMs + forgivenMs;
   }
 
   /** Says that the sequencer is out of reach, or has moved. */
