@@ -39,6 +39,9 @@ final class HolderFeed {
   private long sentAtMs;
   private long heardAtMs;
 
+  /** When the last span left that the holder has taken. */
+  private long takenSentAtMs = Long.MIN_VALUE;
+
   /** {@code counts} says whether an answer is of a holder that is fit to be fed. */
   HolderFeed(
       Loop loop,
@@ -89,6 +92,11 @@ final class HolderFeed {
     return Math.max(silentMs(), hold.holds() ? 0 : lag.read(log.end(), held().position()));
   }
 
+  /** Whether it takes each span within the time after which it would be late. */
+  boolean isCatchingUp() {
+    return !probing && takenSentAtMs > loop.millis() - Shipper.LATE_MS;
+  }
+
   /** Sends what the holder lacks, until so much is on its way. */
   void feed(int windowBytes) {
     while (!probing
@@ -135,7 +143,8 @@ final class HolderFeed {
     long through = span.through().position();
     bytesInFlight += bytes;
     requestsInFlight++;
-    sentAtMs = loop.millis();
+    long leftAtMs = loop.millis();
+    sentAtMs = leftAtMs;
     sender.accept(
         span,
         result -> {
@@ -145,6 +154,9 @@ final class HolderFeed {
               result instanceof Result.Ok<StandbyReply>(StandbyReply reply)
                   && reply.header().through().position() < heldBefore;
           boolean taken = heard(result) && held().position() >= through;
+          if (taken && bytes > 0) {
+            takenSentAtMs = leftAtMs;
+          }
           if (sentInRound == round) {
             probing = !taken;
             if (!taken) {

@@ -237,6 +237,12 @@ public final class Shipper {
             && log.read(held, 1) == null);
   }
 
+  /** A standby that answers promptly is behind only for the amount, as after a cut. */
+  private boolean spareCouldHelp() {
+    return link.roomAt(plan.spare(), group) != DiskRoom.SHORT
+        && (spareHoldsMore() || !standby.isCatchingUp());
+  }
+
   private boolean spareHoldsMore() {
     return spare.held().position() > standby.held().position();
   }
@@ -268,9 +274,7 @@ public final class Shipper {
       spareUntilMs = loop.millis() + SPARE_LINGERS_MS;
     }
     if (plan.spare() != 0) {
-      if (plan.hasSpare()
-          && loop.millis() < spareUntilMs
-          && link.roomAt(plan.spare(), group) != DiskRoom.SHORT) {
+      if (plan.hasSpare() && loop.millis() < spareUntilMs && spareCouldHelp()) {
         spare.feed(log.windowBytes() / (spareHoldsMore() ? 1 : TRAILING_SPARE_PARTS));
       }
       spare.beat(BEAT_MS);

@@ -55,6 +55,16 @@ class ShipperWindowTest {
     assertThat(sent[SPARE]).isEqualTo(1 + WINDOW_ENTRIES);
   }
 
+  @Test
+  void noneIsSentWhatAPromptStandbyIsCatchingUpWith() {
+    takes[STANDBY] = Long.MAX_VALUE;
+
+    shipABurst();
+
+    assertThat(held[STANDBY]).isEqualTo(end);
+    assertThat(sent[SPARE]).isZero();
+  }
+
   private void shipABurst() {
     SimProcess leader = new SimProcess(world, "home", "store", SimProcess.Role.STORE);
     Shipper shipper = new Shipper(leader.newLoop(), 0, PLAN, new Log(), this::serve);
