@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A leader's pipeline of entries to the standby or to the spare, under one term. */
 final class HolderFeed {
-  private static final int SPAN_BYTES = 1 << 20;
+  static final int SPAN_BYTES = 1 << 20;
   private static final int WINDOW_REQUESTS = 64;
   private static final int RETRY_MS = 100;
 
@@ -19,6 +19,7 @@ final class HolderFeed {
   private final BiConsumer<LogSpan, Consumer<Result<StandbyReply>>> sender;
   private final Predicate<StandbyHeader> counts;
   private final Runnable advanced;
+  private final @Nullable CatchUpReader catchUp;
   private LagGauge lag;
 
   /** What the holder has said that it holds, or null before it has. */
@@ -47,12 +48,14 @@ final class HolderFeed {
       Loop loop,
       ShippedLog log,
       ColdStartHold hold,
+      @Nullable CatchUpReader catchUp,
       BiConsumer<LogSpan, Consumer<Result<StandbyReply>>> sender,
       Predicate<StandbyHeader> counts,
       Runnable advanced) {
     this.loop = loop;
     this.log = log;
     this.hold = hold;
+    this.catchUp = catchUp;
     this.sender = sender;
     this.counts = counts;
     this.advanced = advanced;
@@ -103,7 +106,10 @@ final class HolderFeed {
         && sent < log.end()
         && bytesInFlight < windowBytes
         && requestsInFlight < WINDOW_REQUESTS) {
-      LogSpan span = log.read(sent, SPAN_BYTES);
+      if (catchUp != null && catchUp.isBusyAfter(sent, lagMs())) {
+        return;
+      }
+      LogSpan span = catchUp != null ? catchUp.read(sent, SPAN_BYTES) : log.read(sent, SPAN_BYTES);
       outOfLog = span == null;
       if (span == null || !hold.lets(span)) {
         return;
@@ -156,6 +162,9 @@ final class HolderFeed {
           boolean taken = heard(result) && held().position() >= through;
           if (taken && bytes > 0) {
             takenSentAtMs = leftAtMs;
+          }
+          if (catchUp != null) {
+            catchUp.answered(bytes, taken, leftAtMs);
           }
           if (sentInRound == round) {
             probing = !taken;

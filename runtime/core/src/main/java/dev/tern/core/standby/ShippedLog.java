@@ -1,5 +1,6 @@
 package dev.tern.core.standby;
 
+import dev.tern.core.store.Commit;
 import dev.tern.core.store.LogVector;
 
 /** One group's committed log, as its leader shows it to the {@link Shipper}. */
@@ -21,6 +22,9 @@ public interface ShippedLog extends LogSpans {
 
   /** Whether the entry says that the group may have gone back in time. */
   boolean isColdStart(ShippedEntry entry);
+
+  /** Where the entry's {@link Commit} begins, which ends with its bytes. If it has none, there. */
+  int commitAt(ShippedEntry entry);
 
   /**
    * Takes a snapshot now, or an earlier one that the log follows on from, and copies it to a region

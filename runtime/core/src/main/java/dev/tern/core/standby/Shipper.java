@@ -100,7 +100,8 @@ public final class Shipper {
                 shipped,
                 plan.successor() == plan.region() ? copy : feedOf(shipped, plan.successor()));
     this.spare =
-        new HolderFeed(loop, log, hold, this::keep, it -> counts(it, Role.SPARE), this::advanced);
+        new HolderFeed(
+            loop, log, hold, null, this::keep, it -> counts(it, Role.SPARE), this::advanced);
     this.endAtStart = log.end();
     this.lag = new LagGauge(loop);
     this.notices = new StoredNotices(loop, this::pump);

@@ -40,6 +40,7 @@ final class StandbyFeed {
             group.loop(),
             group.log(),
             hold,
+            new CatchUpReader(group, stored, () -> pump(false)),
             this::ship,
             header -> {
               empty = isEmpty(header);
@@ -67,7 +68,7 @@ final class StandbyFeed {
       filling = true;
       group.log().fill(holder, term, this::filled);
     }
-    if (!filling) {
+    if (!filling && !closed) {
       entries.feed(group.log().windowBytes());
       entries.beat(Shipper.BEAT_MS);
     }

@@ -183,6 +183,11 @@ public final class SimGroupLog {
     }
 
     @Override
+    public int commitAt(ShippedEntry entry) {
+      return SimLogEntry.commitAt(entry.bytes());
+    }
+
+    @Override
     public boolean mayHold(LogPoint point) {
       return point.position() <= first
           || (point.position() <= end() && point.stamp() == pointAt(point.position()).stamp());

@@ -32,6 +32,10 @@ final class SimLogEntry {
     return new byte[] {COLD_START};
   }
 
+  static int commitAt(byte[] entry) {
+    return entry[0] == COMMIT ? 1 : entry.length;
+  }
+
   static void apply(byte[] entry, int group, ShardTables tables) {
     Input in = new Input(entry);
     switch (in.readByte()) {

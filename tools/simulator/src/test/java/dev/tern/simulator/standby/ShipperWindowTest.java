@@ -100,6 +100,11 @@ class ShipperWindowTest {
     }
 
     @Override
+    public int commitAt(ShippedEntry entry) {
+      return entry.bytes().length;
+    }
+
+    @Override
     public int windowBytes() {
       return WINDOW_ENTRIES * ENTRY.length;
     }

@@ -93,6 +93,16 @@ public final class StandbyEntries {
     }
   }
 
+  /** See {@link dev.tern.core.standby.ShippedLog#commitAt}. */
+  public static int commitAt(ShippedEntry shipped) {
+    Input entry = new Input(shipped.bytes());
+    entry.skip(Long.BYTES);
+    Kind kind = entry.readEnum(RegionRules.KINDS);
+    var _ = needs(kind, entry);
+    boolean isCommit = kind == Kind.COMMIT || kind == Kind.COMMIT_WITH_NEEDS;
+    return isCommit ? entry.position() : shipped.bytes().length;
+  }
+
   public static boolean isColdStart(ShippedEntry shipped) {
     byte[] bytes = shipped.bytes();
     return bytes.length == 1 + 2 * Long.BYTES && Kind.isColdStart(bytes[Long.BYTES]);

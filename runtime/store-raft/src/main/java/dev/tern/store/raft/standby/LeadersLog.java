@@ -63,6 +63,11 @@ final class LeadersLog extends CommittedSpans implements ShippedLog {
   }
 
   @Override
+  public int commitAt(ShippedEntry entry) {
+    return StandbyEntries.commitAt(entry);
+  }
+
+  @Override
   public void fill(int holder, long term, Runnable ended) {
     fill =
         new StandbyFill(

@@ -8,6 +8,7 @@ import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
 import dev.tern.core.standby.LogPoint;
 import dev.tern.core.standby.LogSpan;
+import dev.tern.core.standby.PrunedSpan;
 import dev.tern.core.standby.ShippedEntry;
 import dev.tern.core.standby.StandbyGroup;
 import dev.tern.core.standby.StandbyHeader;
@@ -82,6 +83,36 @@ class StandbyRowsTest {
           // It leaves a gap in the positions, as a change of members does.
           log(RegionRequests.commit(Batch.commitOf()));
         }
+      }
+      return new LogSpan(after, end(), logged);
+    }
+
+    /** With fences, and batches that are stale, early or repeated, over a few keys. */
+    LogSpan growUnruly(int entries) throws IOException {
+      long after = machine.appliedIndex();
+      List<ShippedEntry> logged = new ArrayList<>();
+      for (int i = 0; i < entries; i++) {
+        int shard = SHARDS.get(random.nextInt(2));
+        ShardState state = statesOf(machine).get(shard);
+        int oddity = random.nextInt(60);
+        if (oddity == 0) {
+          Output fence = RegionRequests.fences();
+          RegionRequests.addFence(fence, shard, 5);
+          logged.add(log(fence.toBytes()));
+        }
+        long sequence = Math.max(1, state.sequence() + (oddity == 1 ? 0 : oddity == 2 ? 2 : 1));
+        Batch batch = new Batch(shard, state.epoch() - (oddity == 3 ? 1 : 0), sequence);
+        for (int writes = random.nextInt(4); writes > 0; writes--) {
+          String key = List.of("s", "a", "b", "c").get(random.nextInt(4));
+          String value = (i + ".").repeat(20);
+          switch (random.nextInt(5)) {
+            case 0 -> batch.delete(key);
+            case 1 -> batch.put(key, value);
+            case 2 -> batch.putStaged(key, value);
+            default -> batch.append(key, value);
+          }
+        }
+        logged.add(log(RegionRequests.commit(Batch.commitOf(batch), LogVector.startOf(1))));
       }
       return new LogSpan(after, end(), logged);
     }
@@ -209,6 +240,29 @@ class StandbyRowsTest {
     ask(new StandbyRequest.TakeOver(LogVector.startOf(1, 4).raised(1, 10)));
 
     assertThat(rowsOf(guest).equals(rowsOf(source.machine))).as("the rows are all there").isTrue();
+  }
+
+  @Test
+  void aPrunedSpanEndsWithTheSameShardsWhateverTheStoreSkipped() throws IOException {
+    Source source = new Source(1);
+    fill(source, 1);
+    long plainBytes = 0;
+    long prunedBytes = 0;
+
+    for (int round = 0; round < 20; round++) {
+      LogSpan plain = source.growUnruly(400);
+      PrunedSpan pruned = new PrunedSpan();
+      plain.entries().forEach(it -> pruned.add(it, it.needs(), StandbyEntries.commitAt(it)));
+      LogSpan span = new LogSpan(plain.after(), plain.through(), pruned.entries());
+      ask(new StandbyRequest.Ship(LogVector.startOf(1), span));
+
+      assertSameRows(source.machine);
+      assertThat(statesOf(guest)).isEqualTo(statesOf(source.machine));
+      plainBytes += plain.sizeBytes();
+      prunedBytes += span.sizeBytes();
+    }
+
+    assertThat(prunedBytes).isLessThan(plainBytes * 3 / 4);
   }
 
   @Test

@@ -1,0 +1,38 @@
+package dev.tern.core.copy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+/** A region that takes an update each millisecond, after a cut of 30 s. */
+class BacklogThrottleTest {
+  private static final int CUT_MS = 30_000;
+
+  private final BacklogThrottle throttle = new BacklogThrottle();
+
+  @Test
+  void aDrainThatIsAheadRefusesNothingThoughItThenStalls() {
+    throttle.interrupt();
+    throttle.sequencerAtWork(CUT_MS, 0);
+    throttle.resolved(1, CUT_MS - 10_000, 2000);
+
+    for (long nowMs = 2000; nowMs < 10_000; nowMs += 500) {
+      long waitedMs = CUT_MS - 12_000 + nowMs;
+      throttle.sequencerAtWork(waitedMs, nowMs);
+      assertThat(throttle.refuses(waitedMs, waitedMs, nowMs)).isFalse();
+    }
+  }
+
+  @Test
+  void oneThatOnlyKeepsUpIsSlowedInTheEnd() {
+    throttle.interrupt();
+    long nowMs = 0;
+
+    for (; nowMs < 60_000 && !throttle.refuses(CUT_MS, CUT_MS, nowMs); nowMs++) {
+      throttle.accepted();
+      throttle.resolved(1, CUT_MS, nowMs);
+    }
+
+    assertThat(nowMs).isBetween(12_000L, 13_000L);
+  }
+}
