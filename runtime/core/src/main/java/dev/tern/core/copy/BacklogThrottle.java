@@ -76,7 +76,7 @@ final class BacklogThrottle {
   void sequencerAtWork(long waitedMs, long nowMs) {
     boolean wasSilent = Math.min(waitedMs, nowMs - heardAtMs) > INTERRUPTION_MS;
     if (interrupted || (wasSilent && !oldWhenHeard)) {
-      forgivenUntilMs = nowMs + PRICE * waitedMs;
+      forgivenUntilMs = Math.max(forgivenUntilMs, nowMs + PRICE * waitedMs);
     } else if (waitedMs <= OLD_MS) {
       forgivenUntilMs = Math.min(forgivenUntilMs, nowMs + PRICE * waitedMs);
     }

@@ -7,7 +7,6 @@ import dev.tern.core.port.Result;
 import dev.tern.core.standby.LogPoint;
 import dev.tern.core.standby.LogSpan;
 import dev.tern.core.standby.ShippedEntry;
-import dev.tern.core.standby.ShippedLog;
 import dev.tern.core.standby.Shipper;
 import dev.tern.core.standby.StandbyHeader;
 import dev.tern.core.standby.StandbyReply;
@@ -15,6 +14,7 @@ import dev.tern.core.standby.StandbyRequest;
 import dev.tern.core.store.LogVector;
 import dev.tern.testkit.world.SimProcess;
 import dev.tern.testkit.world.World;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -36,7 +36,7 @@ class ShipperWindowTest {
   /** A holder answers no span that goes beyond this. */
   private final long[] takes = new long[SPARE + 1];
 
-  private long end;
+  private final List<ShippedEntry> log = new ArrayList<>();
 
   @Test
   void aSpareThatIsNoQuickerThanTheStandbyIsSentLittle() {
@@ -61,15 +61,23 @@ class ShipperWindowTest {
 
     shipABurst();
 
-    assertThat(held[STANDBY]).isEqualTo(end);
+    assertThat(held[STANDBY]).isEqualTo(log.size());
     assertThat(sent[SPARE]).isZero();
   }
 
   private void shipABurst() {
     SimProcess leader = new SimProcess(world, "home", "store", SimProcess.Role.STORE);
-    Shipper shipper = new Shipper(leader.newLoop(), 0, PLAN, new Log(), this::serve);
+    Shipper shipper =
+        new Shipper(
+            leader.newLoop(),
+            0,
+            PLAN,
+            new ListLog(PLAN, log, WINDOW_ENTRIES * ENTRY.length),
+            this::serve);
     world.runForMs(1000);
-    end = 100;
+    for (int i = 1; i <= 100; i++) {
+      log.add(new ShippedEntry(i, LogVector.NONE, ENTRY));
+    }
     shipper.grew();
     world.runForMs(2000);
   }
@@ -90,49 +98,6 @@ class ShipperWindowTest {
       StandbyHeader header = new StandbyHeader(role, false, PLAN.term(), point, 0);
       StandbyReply reply = new StandbyReply(header, LogSpan.emptyAt(point));
       world.after(100 * World.MS, () -> done.accept(new Result.Ok<>(reply)));
-    }
-  }
-
-  private final class Log implements ShippedLog {
-    @Override
-    public boolean isColdStart(ShippedEntry entry) {
-      return false;
-    }
-
-    @Override
-    public int commitAt(ShippedEntry entry) {
-      return entry.bytes().length;
-    }
-
-    @Override
-    public int windowBytes() {
-      return WINDOW_ENTRIES * ENTRY.length;
-    }
-
-    @Override
-    public long end() {
-      return end;
-    }
-
-    @Override
-    public LogVector vector() {
-      return PLAN.start();
-    }
-
-    @Override
-    public boolean mayHold(LogPoint point) {
-      return true;
-    }
-
-    @Override
-    public LogSpan read(long after, int maxBytes) {
-      ShippedEntry entry = new ShippedEntry(after + 1, LogVector.NONE, ENTRY);
-      return new LogSpan(after, new LogPoint(after + 1, 1), List.of(entry));
-    }
-
-    @Override
-    public void fill(int holder, long term, Runnable ended) {
-      throw new AssertionError("the standby is filled");
     }
   }
 }
