@@ -20,6 +20,7 @@ final class HolderFeed {
   private final Predicate<StandbyHeader> counts;
   private final Runnable advanced;
   private final @Nullable CatchUpReader catchUp;
+  private final AnswerTimes answers = new AnswerTimes();
   private LagGauge lag;
 
   /** What the holder has said that it holds, or null before it has. */
@@ -39,9 +40,6 @@ final class HolderFeed {
   private boolean wentBack;
   private long sentAtMs;
   private long heardAtMs;
-
-  /** When the last span left that the holder has taken. */
-  private long takenSentAtMs = Long.MIN_VALUE;
 
   /** {@code counts} says whether an answer is of a holder that is fit to be fed. */
   HolderFeed(
@@ -95,9 +93,13 @@ final class HolderFeed {
     return Math.max(silentMs(), hold.holds() ? 0 : lag.read(log.end(), held().position()));
   }
 
-  /** Whether it takes each span within the time after which it would be late. */
-  boolean isCatchingUp() {
-    return !probing && takenSentAtMs > loop.millis() - Shipper.LATE_MS;
+  /** Whether its last request failed, or it has yet to answer any. */
+  boolean isAway() {
+    return probing;
+  }
+
+  AnswerTimes answers() {
+    return answers;
   }
 
   /** Sends what the holder lacks, until so much is on its way. */
@@ -151,6 +153,7 @@ final class HolderFeed {
     requestsInFlight++;
     long leftAtMs = loop.millis();
     sentAtMs = leftAtMs;
+    answers.sent(leftAtMs);
     sender.accept(
         span,
         result -> {
@@ -160,9 +163,7 @@ final class HolderFeed {
               result instanceof Result.Ok<StandbyReply>(StandbyReply reply)
                   && reply.header().through().position() < heldBefore;
           boolean taken = heard(result) && held().position() >= through;
-          if (taken && bytes > 0) {
-            takenSentAtMs = leftAtMs;
-          }
+          answers.ended(leftAtMs, result instanceof Result.Ok, loop.millis());
           if (catchUp != null) {
             catchUp.answered(bytes, taken, leftAtMs);
           }

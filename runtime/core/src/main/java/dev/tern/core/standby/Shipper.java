@@ -65,6 +65,7 @@ public final class Shipper {
   private final long endAtStart;
   private final ArrayDeque<Poll> polls = new ArrayDeque<>();
   private LogVector stored;
+  private long lateUntilMs = Long.MIN_VALUE;
   private long spareUntilMs = Long.MIN_VALUE;
   private boolean caughtUp;
   private boolean gated;
@@ -208,7 +209,7 @@ public final class Shipper {
     if (!caughtUp && !gated()) {
       return State.FILLING;
     }
-    return loop.millis() < spareUntilMs || !copy.hasCaughtUp() ? State.TO_SPARE : State.TO_STANDBY;
+    return loop.millis() < lateUntilMs || !copy.hasCaughtUp() ? State.TO_SPARE : State.TO_STANDBY;
   }
 
   /** Whether hosts wait for this term's holders. It begins once all groups have caught up. */
@@ -238,10 +239,17 @@ public final class Shipper {
             && log.read(held, 1) == null);
   }
 
-  /** A standby that answers promptly is behind only for the amount, as after a cut. */
-  private boolean spareCouldHelp() {
-    return link.roomAt(plan.spare(), group) != DiskRoom.SHORT
-        && (spareHoldsMore() || !standby.isCatchingUp());
+  /**
+   * Not if the standby is only catching up, nor if both are slow alike. That is likely to come of a
+   * link or a disk which they share, and twice the bytes would make it worse.
+   */
+  private boolean spareWouldHelp() {
+    long nowMs = loop.millis();
+    long standbyMs = standby.answers().presentMs(nowMs);
+    return !spare.isAway()
+        && (standby.isAway()
+            || standbyMs > Math.max(LATE_MS / 2, 2 * spare.answers().slowestMs(nowMs))
+            || (spareHoldsMore() && standby.lagMs() > 2 * spare.lagMs()));
   }
 
   private boolean spareHoldsMore() {
@@ -272,10 +280,13 @@ public final class Shipper {
             && held >= endAtStart
             && standby.known();
     if (late && (standby.known() || gated())) {
-      spareUntilMs = loop.millis() + SPARE_LINGERS_MS;
+      lateUntilMs = loop.millis() + SPARE_LINGERS_MS;
+      spareUntilMs = spareWouldHelp() ? lateUntilMs : spareUntilMs;
     }
     if (plan.spare() != 0) {
-      if (plan.hasSpare() && loop.millis() < spareUntilMs && spareCouldHelp()) {
+      if (plan.hasSpare()
+          && loop.millis() < spareUntilMs
+          && link.roomAt(plan.spare(), group) != DiskRoom.SHORT) {
         spare.feed(log.windowBytes() / (spareHoldsMore() ? 1 : TRAILING_SPARE_PARTS));
       }
       spare.beat(BEAT_MS);

@@ -37,6 +37,7 @@ class ShipperWindowTest {
   private final long[] takes = new long[SPARE + 1];
 
   private final List<ShippedEntry> log = new ArrayList<>();
+  private long answerMs = 100;
 
   @Test
   void aSpareThatIsNoQuickerThanTheStandbyIsSentLittle() {
@@ -62,6 +63,18 @@ class ShipperWindowTest {
     shipABurst();
 
     assertThat(held[STANDBY]).isEqualTo(log.size());
+    assertThat(sent[SPARE]).isZero();
+  }
+
+  @Test
+  void norWhileItAnswersAsSlowlyAsTheStandby() {
+    takes[STANDBY] = Long.MAX_VALUE;
+    takes[SPARE] = Long.MAX_VALUE;
+    answerMs = 900;
+
+    shipABurst();
+
+    assertThat(held[STANDBY]).isPositive();
     assertThat(sent[SPARE]).isZero();
   }
 
@@ -97,7 +110,7 @@ class ShipperWindowTest {
       var role = holder == SPARE ? StandbyHeader.Role.SPARE : StandbyHeader.Role.STANDBY;
       StandbyHeader header = new StandbyHeader(role, false, PLAN.term(), point, 0);
       StandbyReply reply = new StandbyReply(header, LogSpan.emptyAt(point));
-      world.after(100 * World.MS, () -> done.accept(new Result.Ok<>(reply)));
+      world.after(answerMs * World.MS, () -> done.accept(new Result.Ok<>(reply)));
     }
   }
 }

@@ -1,0 +1,34 @@
+# What is shipped when a holder is behind
+
+## The problem
+
+After a cut, nothing leaves a region until its standby has all that it logged meanwhile. A hot lobby's home logs 175 bytes for each of its own updates, so a cut of 36 s left 950 MB.
+Its gate stayed shut for 3.5 s on 32 shared cores, and for 9 s on four. No verdict reached any other region, and ordering stopped once each was owed 80 MB.
+
+On one machine with one disk it was worse. The disk lagged, so every standby was late, so every spare was sent everything too, and logged it three times.
+In that drain 114 bytes an update went to spares, beside 158 to standbys, and ordering stood still for 24 s.
+
+## A standby is sent only the writes that last
+
+Nearly all of that log is journals, results and states that were deleted or replaced within a second. A `PrunedSpan` keeps every entry, batch and sequence number, and leaves out the writes that later ones of the span replace. No format changes.
+
+| option | why not, or why |
+| --- | --- |
+| Keep a hot journal out of the standby | [A promoted copy could give no true verdict.](results-written-once.md#what-is-still-written-twice) |
+| Fill the standby afresh | It sends all the data, and gives up the copy. |
+| Prune every group up to one common cut | A group's positions could not count until all had reached it. That needs a field in the header, and a fixed point at promotion. |
+| Prune during the cut, so that a span is ready at the heal | Distinct actors would fill any bound in seconds. |
+| **Prune only entries whose needs in other groups are stored already** | Any promotion applies all of such a span. The quiet groups catch up first, as they are, and the busy one then prunes. |
+
+- The rows in the middle of a span may never have been. So it travels as one request, and each entry bears the needs of all.
+- A leader does not know which batches its store skipped. But one that follows an applied batch of its shard, in the same epoch and with the next sequence, was applied too. Only within such a chain does a write replace another.
+- A staged value lasts as long as any write that was made of it.
+- A span is no larger than what the holder has taken in a second, or it would look silent. One that saves less than half is sent as it was.
+
+## A spare is fed only when that helps
+
+It is fed if the standby fails, or answers half as fast as the spare has at its slowest in 5 s, or is twice as far behind. To give it a quarter of the window had not been enough, since that still kept up with 30 MB/s.
+
+## What it gave
+
+RESULTS
