@@ -73,6 +73,11 @@ final class Nemesis {
     if (!shape.mishaps().equals(FaultRates.NONE)) {
       cluster.links().setMishaps(shape.mishaps());
       during(Kind.MISHAPS, "", shape.stormMs(), () -> cluster.links().setMishaps(FaultRates.NONE));
+      if (shape.stormMs() % 2 == 0) {
+        world.count("fault: thin links");
+        cluster.links().narrowTo(2L << (shape.stormMs() / 2 % 5), shape.stormMs());
+        during(Kind.PARTITION, "", shape.stormMs(), () -> {});
+      }
     }
     if (!shape.faults().isEmpty()) {
       dealLater();

@@ -42,6 +42,8 @@ public final class UpgradeSimulation {
   private static final List<String> REGIONS = List.of("virginia", "frankfurt", "tokyo");
   private static final FaultRates MISHAPS =
       new FaultRates(0.01, 0.01, 0.002, 0.002, 0.03, 0.03, 0.03);
+  private static final long THIN_BYTES_A_MS = 8;
+  private static final long THIN_FOR_MS = 8000;
   private static final long STEP_MS = 50;
   private static final long PATIENCE_MS = 60_000;
 
@@ -92,6 +94,9 @@ public final class UpgradeSimulation {
 
   private void storm() {
     cluster.links().setMishaps(world.chance(0.5) ? MISHAPS : FaultRates.NONE);
+    if (cluster.links().mishaps().equals(MISHAPS)) {
+      cluster.links().narrowTo(THIN_BYTES_A_MS, THIN_FOR_MS);
+    }
     double restarts = world.random().nextDouble(0.01, 0.06);
     for (long leftMs = world.random().nextLong(8000, 20_000); leftMs > 0; leftMs -= STEP_MS) {
       cluster.nodes().forEach(this::tend);
