@@ -8,6 +8,7 @@ import dev.tern.core.budget.BudgetShare;
 import dev.tern.core.link.ShardMessage.Push;
 import dev.tern.core.link.ShardMessage.Results;
 import dev.tern.core.link.ShardMessage.ResultsStored;
+import dev.tern.core.link.ShardMessage.ResultsStored.Fate;
 import dev.tern.core.sequencer.InboxBudget;
 import dev.tern.core.sequencer.VerdictPage;
 import dev.tern.core.shard.HostStats;
@@ -119,7 +120,7 @@ final class StoredResults {
         || InboxBudget.grantableBytes(shard.host().budgets().inboxes()) < 0
         || shard.host().budgets().unconfirmed().halfUsed()
         || shard.pipeline().lagMs() > LONGEST_LAG_MS) {
-      shard.send(results.sender(), new ResultsStored(id, results.ticket(), true));
+      shard.send(results.sender(), new ResultsStored(id, results.ticket(), Fate.DECLINED));
       return;
     }
     VerdictPage.Original name =
@@ -130,9 +131,16 @@ final class StoredResults {
           name.write(shard.host().scratch().truncate(0).writeByte(TAG)).writeBytes(page.bytes());
       shard.write(Commit.Operation.PUT, key(name), value.array(), value.size());
     }
-    ResultsStored stored = new ResultsStored(id, results.ticket(), false);
     // A copy that was loaded again before this is confirmed would lack the page.
-    shard.afterCommit(copy.pinned(() -> shard.send(name.sender(), stored)));
+    shard.afterCommit(copy.pinned(() -> acknowledge(name)));
+  }
+
+  /** The sender's window is for this store, and must not take a wait for the standby for that. */
+  private void acknowledge(VerdictPage.Original name) {
+    if (shard.exit().wouldWait()) {
+      shard.send(name.sender(), new ResultsStored(id, name.ticket(), Fate.WRITTEN));
+    }
+    shard.send(name.sender(), new ResultsStored(id, name.ticket(), Fate.SAFE));
   }
 
   /** Deletes the pages up to a position, in the batch that saves those verdicts. */

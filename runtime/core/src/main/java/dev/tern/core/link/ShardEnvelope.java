@@ -195,7 +195,7 @@ public record ShardEnvelope(int from, int to, int shard, CommitStamp postmark, S
               .writeVarLong(it.ticket())
               .writeBytes(it.page());
       case ResultsStored it ->
-          begin(72, it, out).writeVarLong(it.ticket()).writeBoolean(it.declined());
+          begin(72, it, out).writeVarLong(it.ticket()).writeByte(it.fate().ordinal());
       case LinkProbe it -> writeMark(it.mark(), out.writeByte(73).writeVarLong(it.link()));
       case LinkEcho it ->
           writeMark(it.mark(), out.writeByte(74).writeVarLong(it.link()))
@@ -326,7 +326,9 @@ public record ShardEnvelope(int from, int to, int shard, CommitStamp postmark, S
               in.readEnum(Received.Fate.values()),
               in.readVarLong());
       case 71 -> new Results(ActorId.read(in), in.readVarInt(), in.readVarLong(), in.readBytes());
-      case 72 -> new ResultsStored(ActorId.read(in), in.readVarLong(), in.readBoolean());
+      case 72 ->
+          new ResultsStored(
+              ActorId.read(in), in.readVarLong(), in.readEnum(ResultsStored.Fate.values()));
       case 73 -> new LinkProbe(in.readVarInt(), readMark(in));
       case 74 -> new LinkEcho(in.readVarInt(), readMark(in), in.readVarLong());
       case 75 -> new Piece(in.readLong(), in.readVarInt(), in.readBoolean(), in.readBytes());

@@ -277,11 +277,22 @@ public sealed interface ShardMessage {
    */
   record Results(ActorId actor, int sender, long ticket, byte[] page) implements ToCopy {}
 
-  /**
-   * Says that some {@link Results} are durable until their updates have their verdicts, or else
-   * that they were declined.
-   */
-  record ResultsStored(ActorId actor, long ticket, boolean declined) implements ToSequencer {}
+  /** Says what has become of some {@link Results}. */
+  record ResultsStored(ActorId actor, long ticket, Fate fate) implements ToSequencer {
+    /** Ordinals are on the wire. */
+    public enum Fate {
+      /** They are durable until their updates have their verdicts, in a promotion too. */
+      SAFE,
+      DECLINED,
+      /** The store is done with them, and {@link #SAFE} waits for its standby. */
+      WRITTEN
+    }
+
+    @Override
+    public boolean restsOnNothing() {
+      return fate != Fate.SAFE;
+    }
+  }
 
   /**
    * Answers a {@link Submit} that was not taken, with how much of the region's journal has reached

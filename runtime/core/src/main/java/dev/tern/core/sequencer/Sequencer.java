@@ -148,8 +148,7 @@ public final class Sequencer {
         feed.cached(follower, it);
         orderer.scheduleSlice();
       }
-      case ResultsStored it when it.declined() -> verdicts.declined(follower, it.ticket());
-      case ResultsStored it -> verdicts.stored(follower, it.ticket());
+      case ResultsStored it -> verdicts.take(follower, it);
     }
   }
 

@@ -4,6 +4,7 @@ import dev.tern.core.Check;
 import dev.tern.core.activation.Activation;
 import dev.tern.core.link.ShardMessage.Push;
 import dev.tern.core.link.ShardMessage.Results;
+import dev.tern.core.link.ShardMessage.ResultsStored;
 import dev.tern.core.shard.HostStats;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.WriteWindow;
@@ -45,6 +46,8 @@ final class UnsavedVerdicts {
     UNWRITTEN,
     LOGGED,
     SENT,
+    /** Its region's store has it, and that region's standby may not. */
+    WRITTEN_THERE,
     /** Its region did not say in time that it has stored it. */
     OVERDUE
   }
@@ -155,24 +158,29 @@ final class UnsavedVerdicts {
     }
   }
 
-  void stored(CopyProgress by, long ticket) {
-    if (sent.get(ticket) instanceof Page page && page.to == by) {
-      sent.remove(ticket);
+  void take(CopyProgress from, ResultsStored news) {
+    if (!(sent.get(news.ticket()) instanceof Page page) || page.to != from) {
+      return;
+    }
+    long nowMs = shard.host().loop().millis();
+    if (news.fate() == ResultsStored.Fate.DECLINED) {
+      distrust(from, nowMs);
+      giveUpOnLate();
+      return;
+    }
+    boolean advances =
+        page.standing == Standing.SENT
+            && from.ownStore.confirmed(page.verdicts.weightBytes(), nowMs);
+    page.standing = Standing.WRITTEN_THERE;
+    if (news.fate() == ResultsStored.Fate.SAFE) {
+      sent.remove(news.ticket());
       shard.host().stats().add(HostStats.Event.RESULTS_STORED_AHEAD, page.verdicts.count());
-      boolean opened =
-          by.ownStore.confirmed(page.verdicts.weightBytes(), shard.host().loop().millis());
       page.verdicts = Objects.requireNonNull(page.bare);
       page.standing = Standing.UNWRITTEN;
-      if (--page.among.unsecured == 0 || opened) {
-        advanced.run();
-      }
+      advances |= --page.among.unsecured == 0;
     }
-  }
-
-  void declined(CopyProgress by, long ticket) {
-    if (sent.get(ticket) instanceof Page page && page.to == by) {
-      distrust(by, shard.host().loop().millis());
-      giveUpOnLate();
+    if (advances) {
+      advanced.run();
     }
   }
 
@@ -329,7 +337,9 @@ final class UnsavedVerdicts {
       if (nowMs < page.to.mayStoreResultsAtMs) {
         VerdictPage bare = Objects.requireNonNull(page.bare);
         page.among.heldBytes += bare.weightBytes() - bare.heldBytes();
-        page.to.ownStore.givenUp(bare.weightBytes());
+        if (page.standing == Standing.SENT) {
+          page.to.ownStore.givenUp(bare.weightBytes());
+        }
         page.standing = Standing.OVERDUE;
         overdue.add(page);
         pages.remove();
