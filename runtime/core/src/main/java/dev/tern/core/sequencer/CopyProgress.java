@@ -64,6 +64,7 @@ final class CopyProgress {
   boolean storesResults;
 
   long mayStoreResultsAtMs = Long.MIN_VALUE;
+  int distrustMs;
   final WriteWindow ownStore = new WriteWindow();
 
   /** Saved verdicts that the region has yet to take. */

@@ -35,8 +35,11 @@ final class UnsavedVerdicts {
 
   private static final int STORED_WITHIN_MS = 1000;
 
-  /** After a region has kept all the others waiting, its results are logged here for so long. */
-  private static final int DISTRUST_MS = 10_000;
+  /**
+   * After a region has kept all the others waiting, its results are logged here for a while. That
+   * doubles up to this, if it does so again as soon.
+   */
+  private static final int LONGEST_DISTRUST_MS = 10_000;
 
   /** A region that is leaving gives few verdicts ahead, so that they soon fit a handover. */
   private static final int MAX_OWED_BYTES_WHEN_LEAVING = 512 << 10;
@@ -324,7 +327,12 @@ final class UnsavedVerdicts {
 
   private static void distrust(CopyProgress region, long nowMs) {
     region.storesResults = false;
-    region.mayStoreResultsAtMs = nowMs + DISTRUST_MS;
+    if (nowMs >= region.mayStoreResultsAtMs) {
+      boolean again = region.mayStoreResultsAtMs > nowMs - LONGEST_DISTRUST_MS;
+      region.distrustMs =
+          again ? Math.min(2 * region.distrustMs, LONGEST_DISTRUST_MS) : STORED_WITHIN_MS;
+      region.mayStoreResultsAtMs = nowMs + region.distrustMs;
+    }
   }
 
   private void giveUpOnLate() {
