@@ -8,6 +8,7 @@ import dev.tern.server.http.Gateway;
 import dev.tern.server.sight.PurgeBroadcast.PurgeOrder;
 import dev.tern.server.sight.PurgeBroadcast.PurgeReport;
 import dev.tern.store.raft.StoreNode;
+import dev.tern.store.raft.node.ReplicaPurge;
 import dev.tern.store.raft.node.ReplicaPurge.PurgeProgress;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -30,7 +31,8 @@ record NodePurge(NodeConfig config, NodeComponents parts, GuestStores guests) {
     List<CompletableFuture<PurgeProgress>> all = new ArrayList<>();
     all.add(
         parts.store() instanceof StoreNode store && config.store().postgresUrl() == null
-            ? store.purge(order.shard(), order.marks().getOrDefault(region, Long.MAX_VALUE), false)
+            ? store.purge(
+                order.shard(), order.marks().getOrDefault(region, ReplicaPurge.NO_MARK), false)
             : CompletableFuture.completedFuture(PurgeProgress.NO_REPLICA));
     try {
       all.addAll(guests.purge(order));
@@ -64,8 +66,11 @@ record NodePurge(NodeConfig config, NodeComponents parts, GuestStores guests) {
             .flatMap(it -> it.members().stream())
             .map(it -> new Address(config.region(), it.host(), it.port(), 0))
             .toList();
-    long position = stores.getFirst().position();
+    Map<Integer, Long> positions = stores.getFirst().positions();
     return new PurgeReport(
-        config.address(), left, members, position == 0 ? Map.of() : Map.of(region, position));
+        config.address(),
+        left,
+        members,
+        positions.isEmpty() ? Map.of() : Map.of(region, positions));
   }
 }

@@ -15,6 +15,7 @@ import dev.tern.core.caller.UpdateStream;
 import dev.tern.core.cluster.Routes;
 import dev.tern.core.directory.Topology;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -248,7 +249,7 @@ final class SocketSession {
     heartbeatId.ifPresent(socket::beatUnder);
     long heartbeatMs = Math.clamp(askedMs.orElse(0), LEAST_HEARTBEAT_MS, OpenSockets.LOOK_EVERY_MS);
     if (askedMs.isPresent()) {
-      pulse.breakSilences(heartbeatMs, () -> openCount() > 0, socket::writeHeartbeat);
+      pulse.breakSilences(heartbeatMs, () -> openCount() > 0);
     }
     if (door.actors().hasPresence()) {
       pulse.beginMarking();
@@ -261,6 +262,7 @@ final class SocketSession {
           json.writeNumberField("regionId", routes.region());
           json.writeNumberField("timeMs", timeMs);
           json.writeNumberField("protocol", PROTOCOL);
+          json.writeStringField("pool", HexFormat.of().toHexDigits(door.gateway().caller().pool()));
           if (askedMs.isPresent()) {
             json.writeNumberField("heartbeatMs", heartbeatMs);
           }
@@ -355,7 +357,6 @@ final class SocketSession {
     }
     openCalls++;
     unanswered++;
-    pulse.owe();
     Topology topology = door.gateway().routes().topology();
     start.accept(
         answer -> {
@@ -363,7 +364,11 @@ final class SocketSession {
           door.budget().requests().release(heldBytes[0]);
           heldBytes[0] = 0;
           boolean verdictFollows = answer instanceof Answer.Tentative it && it.receipt() != null;
-          openCalls -= verdictFollows ? 0 : 1;
+          if (verdictFollows) {
+            pulse.owe();
+          } else {
+            openCalls--;
+          }
           if (isFirst) {
             reply.givenUp = reply.answered;
             first.accept(
