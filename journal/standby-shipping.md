@@ -68,6 +68,7 @@ Even with [early messages](early-messages.md), a payout between Oregon and Sydne
 | tight | a third full, or with large disks half | moves its standby to a region that holds fewer copies, at any distance. Each move evens the counts, so they come to rest. |
 
 A standby is chosen while all disks are empty, so room at that time says nothing. A rule by the rate of growth would move sooner, but logs swing by gigabytes. A fresh spare in place of a full one must be sent all that filled the first.
+Within a region, a guest store counts the replicas of the holder and of the guests named before it, and leaves a node that is short for one that is ample.
 A follower copies its leader's files only while the disk has room for all of its data again, and otherwise applies its own log.
 
 ## A cut by one number

@@ -1,5 +1,7 @@
 package dev.tern.server;
 
+import static java.util.Comparator.comparing;
+
 import dev.tern.api.spi.Answer;
 import dev.tern.core.directory.Standby;
 import dev.tern.core.directory.Topology;
@@ -15,6 +17,8 @@ import dev.tern.store.raft.node.ReplicaPurge;
 import dev.tern.store.raft.node.ReplicaPurge.PurgeProgress;
 import dev.tern.store.raft.standby.GuestDesk;
 import dev.tern.store.raft.table.AtomicFolders;
+import dev.tern.store.raft.wire.DiskShare;
+import dev.tern.store.raft.wire.GroupView;
 import dev.tern.store.raft.wire.GuestId;
 import dev.tern.store.raft.wire.ReplicaReply;
 import dev.tern.transport.Transport;
@@ -254,6 +258,7 @@ final class GuestStores implements GuestDesk, AutoCloseable {
       if (!guests.isEmpty() && room.isShort()) {
         mirrors().forEach(StoreNode::giveWay);
       }
+      shareDisk(store);
       Topology now = topology;
       if (now.version() != judgedVersion) {
         unfit = hosting.objection(GuestSettings.hostsBeside(config), now.schemas());
@@ -287,6 +292,21 @@ final class GuestStores implements GuestDesk, AutoCloseable {
     } catch (IOException | RuntimeException e) {
       LOG.warn("Could not look after the guest stores: {}", e.toString());
     }
+  }
+
+  private void shareDisk(StoreNode own) {
+    int before = replicasOf(own);
+    for (GuestId id : guests.keySet().stream().sorted(comparing(GuestId::name)).toList()) {
+      if (guests.get(id) instanceof GuestNode guest && guest.store() instanceof StoreNode store) {
+        store.shareDisk(new DiskShare(before, room.level()));
+        before += replicasOf(store);
+      }
+    }
+  }
+
+  private static int replicasOf(StoreNode store) {
+    String directory = GroupView.nameOf(GroupView.DIRECTORY);
+    return (int) store.health().keySet().stream().filter(it -> !it.equals(directory)).count();
   }
 
   private void passOnGone(GuestId id, GuestNode guest) {

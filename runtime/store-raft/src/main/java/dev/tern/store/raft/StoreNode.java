@@ -21,6 +21,7 @@ import dev.tern.store.raft.node.ShippingService;
 import dev.tern.store.raft.node.StorePlatform;
 import dev.tern.store.raft.standby.GuestDesk;
 import dev.tern.store.raft.standby.StandbyAgent;
+import dev.tern.store.raft.wire.DiskShare;
 import dev.tern.store.raft.wire.StoreMessage;
 import dev.tern.store.raft.wire.StoreMessage.DirectoryPlan;
 import dev.tern.store.raft.wire.StoreMessage.Hosting;
@@ -182,6 +183,13 @@ public final class StoreNode {
             now.service().giveWay();
           }
         });
+  }
+
+  /** Tells a guest store's planner what else is on this node's disk. */
+  public void shareDisk(DiskShare with) {
+    if (running instanceof Running now) {
+      now.steward().shareDisk(with);
+    }
   }
 
   /** The members of group 0 as far as this node knows, or none if it cannot tell yet. */

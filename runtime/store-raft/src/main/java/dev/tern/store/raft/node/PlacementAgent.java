@@ -18,6 +18,7 @@ import dev.tern.store.raft.machine.DirectoryRequests;
 import dev.tern.store.raft.placement.DirectoryPlanner;
 import dev.tern.store.raft.placement.GroupCountPlanner;
 import dev.tern.store.raft.placement.RegionPlanner;
+import dev.tern.store.raft.wire.DiskShare;
 import dev.tern.store.raft.wire.GroupView;
 import dev.tern.store.raft.wire.PlacementPlan;
 import dev.tern.store.raft.wire.ReplicaReply;
@@ -66,6 +67,7 @@ public final class PlacementAgent {
   private final CompletableFuture<Void> drained = new CompletableFuture<>();
 
   private volatile boolean draining;
+  private volatile DiskShare share = DiskShare.ALONE;
   private Loop.Timer round;
   private Layout followed = new Layout(0, List.of());
 
@@ -121,6 +123,10 @@ public final class PlacementAgent {
   public CompletableFuture<Void> drain() {
     draining = true;
     return drained;
+  }
+
+  public void shareDisk(DiskShare with) {
+    share = with;
   }
 
   public void stop() {
@@ -217,6 +223,7 @@ public final class PlacementAgent {
                 holdings.ready(),
                 draining,
                 holdings.checkDisk().failing(),
+                share,
                 loop.lagMicros(),
                 holdings.led(),
                 List.copyOf(hostedUntilMs.keySet()),

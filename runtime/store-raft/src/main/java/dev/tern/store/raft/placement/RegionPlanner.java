@@ -2,6 +2,7 @@ package dev.tern.store.raft.placement;
 
 import dev.tern.core.Check;
 import dev.tern.core.port.Address;
+import dev.tern.core.store.DiskRoom;
 import dev.tern.store.raft.wire.GroupLedger;
 import dev.tern.store.raft.wire.GroupView;
 import dev.tern.store.raft.wire.PlacementPlan;
@@ -219,7 +220,7 @@ public final class RegionPlanner {
         Predicate<Address> better =
             node ->
                 sharingZone(node, rest) < crowding
-                    || (sharingZone(node, rest) == crowding && load(node) + 1 < load(member));
+                    || (sharingZone(node, rest) == crowding && isRoomier(node, member));
         Optional<List<Address>> wanted = topUp(rest, usable, better);
         if (wanted.isPresent()) {
           want(plan, wanted.get());
@@ -290,6 +291,7 @@ public final class RegionPlanner {
         .min(
             Comparator.comparing((Address node) -> !allowed.test(node))
                 .thenComparingLong(node -> sharingZone(node, members))
+                .thenComparing(node -> roster.share(node).room() == DiskRoom.SHORT)
                 .thenComparingInt(this::load))
         .map(node -> Stream.concat(members.stream(), Stream.of(node)).toList());
   }
@@ -324,8 +326,16 @@ public final class RegionPlanner {
     return others.stream().filter(other -> roster.zone(other).equals(roster.zone(node))).count();
   }
 
+  private boolean isRoomier(Address node, Address member) {
+    DiskRoom there = roster.share(node).room();
+    DiskRoom here = roster.share(member).room();
+    return here == DiskRoom.SHORT
+        ? there == DiskRoom.AMPLE
+        : there.compareTo(here) <= 0 && load(node) + 1 < load(member);
+  }
+
   private int load(Address node) {
-    return replicas.getOrDefault(node, 0);
+    return replicas.getOrDefault(node, 0) + roster.share(node).replicas();
   }
 
   private boolean fresh(int group, long nowMs) {

@@ -2,6 +2,7 @@ package dev.tern.store.raft.placement;
 
 import dev.tern.core.cluster.SlowNodes;
 import dev.tern.core.port.Address;
+import dev.tern.store.raft.wire.DiskShare;
 import dev.tern.store.raft.wire.StoreMessage.Report;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -108,6 +109,10 @@ final class StoreNodes {
 
   int shippedGroups() {
     return nodes.values().stream().mapToInt(it -> it.report().shippedGroups()).max().orElse(0);
+  }
+
+  DiskShare share(Address node) {
+    return nodes.get(node) instanceof Heard heard ? heard.report().share() : DiskShare.ALONE;
   }
 
   String zone(Address node) {

@@ -39,6 +39,7 @@ public sealed interface StoreMessage extends Message {
               in.readBoolean(),
               in.readBoolean(),
               in.readBoolean(),
+              DiskShare.read(in),
               in.readVarInt(),
               in.readList(GroupView::read),
               in.readList(Input::readVarInt),
@@ -192,6 +193,7 @@ public sealed interface StoreMessage extends Message {
       boolean ready,
       boolean draining,
       boolean diskFailing,
+      DiskShare share,
       int lagMicros,
       List<GroupView> led,
       List<Integer> hosted,
@@ -205,7 +207,7 @@ public sealed interface StoreMessage extends Message {
     public void write(Output out) {
       node.write(out.writeByte(TAG));
       out.writeString(zone).writeBoolean(ready).writeBoolean(draining).writeBoolean(diskFailing);
-      out.writeVarLong(lagMicros).writeList(led, GroupView::write);
+      share.write(out).writeVarLong(lagMicros).writeList(led, GroupView::write);
       out.writeList(hosted, (group, it) -> it.writeVarLong(group)).writeLong(layoutVersion);
       groups.write(out).writeVarLong(shippedGroups);
     }

@@ -5,7 +5,9 @@ import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.core.port.Address;
+import dev.tern.core.store.DiskRoom;
 import dev.tern.store.raft.config.StoreSettings.Node;
+import dev.tern.store.raft.wire.DiskShare;
 import dev.tern.store.raft.wire.GroupLedger;
 import dev.tern.store.raft.wire.GroupView;
 import dev.tern.store.raft.wire.PlacementPlan;
@@ -34,6 +36,7 @@ class RegionPlannerTest {
   private final Set<Address> slow = new HashSet<>();
   private List<PlacementPlan> lastPlans = List.of();
   private final Map<Node, List<Integer>> hosted = new HashMap<>();
+  private final Map<Node, DiskShare> shares = new HashMap<>();
   private RegionPlanner planner;
   private long nowMs;
   private int moves;
@@ -259,6 +262,36 @@ class RegionPlannerTest {
     assertThat(groups.getFirst().leader()).isNotEqualTo(host.address());
   }
 
+  @Test
+  void aGuestStoreTakesTheNodesThatOthersLeaveEmpty() {
+    found(3, 1);
+    live.forEach(it -> shares.put(it, new DiskShare(1, DiskRoom.AMPLE)));
+    IntStream.range(3, 6).mapToObj(RegionPlannerTest::node).forEach(live::add);
+
+    runSeconds(30);
+
+    assertThat(groups.getFirst().members()).allMatch(it -> it.port() >= 3);
+    assertThat(moves).isEqualTo(3);
+  }
+
+  @Test
+  void itLeavesADiskThatIsShortOnlyForOneThatIsAmple() {
+    found(3, 1);
+    live.add(node(3));
+    shares.put(node(0), new DiskShare(0, DiskRoom.SHORT));
+    shares.put(node(3), new DiskShare(2, DiskRoom.TIGHT));
+    runSeconds(30);
+    assertThat(moves).isZero();
+
+    shares.put(node(3), new DiskShare(2, DiskRoom.AMPLE));
+    runSeconds(30);
+    shares.put(node(0), new DiskShare(0, DiskRoom.TIGHT));
+    runSeconds(30);
+
+    assertThat(groups.getFirst().members()).contains(node(3).address());
+    assertThat(moves).isEqualTo(1);
+  }
+
   private void found(int nodes, int count) {
     IntStream.range(0, nodes).mapToObj(RegionPlannerTest::node).forEach(live::add);
     InitialMembers.members(live, count)
@@ -280,6 +313,7 @@ class RegionPlannerTest {
                 true,
                 draining.contains(node),
                 failing.contains(node),
+                shares.getOrDefault(node, DiskShare.ALONE),
                 slow.contains(node.address()) ? 20_000 : 200,
                 led,
                 hosted.getOrDefault(node, List.of()),
