@@ -71,12 +71,17 @@ final class TimeLimits {
     watch(call);
   }
 
-  /** Answers a sleep once the region's clock has come to its end. */
+  /**
+   * Answers a sleep once the region's clock has come to its end. A look at the clock waits while
+   * that may be behind, or a sleep that began then would end early.
+   */
   void wake(TaskCall sleep) {
     Runnable look =
         () -> {
           if (wallMs() < sleep.wakeMs) {
             wake(sleep);
+          } else if (sleep.wakeMs == TaskCall.AT_ONCE && shard.host().regionClock().inDoubt()) {
+            when(sleep, nowMs(), LONGEST_TIMER_MS, () -> wake(sleep));
           } else {
             run.answered(sleep, TaskClock.answerAt(wallMs()));
           }

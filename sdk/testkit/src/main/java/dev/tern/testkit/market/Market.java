@@ -4,7 +4,6 @@ import dev.tern.api.View;
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
-import dev.tern.core.cluster.RegionClock;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.effects.DeadLetterOrder;
 import dev.tern.core.effects.DeadLetterOrder.Action;
@@ -12,7 +11,7 @@ import dev.tern.core.effects.LetterBatch;
 import dev.tern.core.shard.HostStats;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimCluster;
-import dev.tern.testkit.cluster.SimRegion;
+import dev.tern.testkit.cluster.SteppedClocks;
 import dev.tern.testkit.invariant.Violation;
 import dev.tern.testkit.market.Books.Fate;
 import dev.tern.testkit.market.Books.Gift;
@@ -45,12 +44,6 @@ public final class Market {
 
   /** Enough for the last reminder, and then for a letter and both its fallbacks. */
   private static final long QUIET_MS = 15_000;
-
-  /** More than all the steps of a wall clock in one storm. */
-  private static final long LEAP_MS = 30L * 24 * 3_600_000;
-
-  /** Enough for a host to see that its clock has stepped. */
-  private static final long NOTICE_MS = 2000;
 
   /** Enough for a dead letter that is sent again. */
   private static final long RETRY_MS = 5000;
@@ -117,11 +110,7 @@ public final class Market {
    */
   public void audit(boolean clocksStepped) {
     if (clocksStepped) {
-      cluster.nodes().forEach(node -> node.process().stepWallClock(LEAP_MS));
-      if (tooFewClocksAreLeft()) {
-        world.runForMs(RegionClock.MEDIAN_KEPT_MS);
-      }
-      world.runForMs(RegionClock.SETTLES_MS + NOTICE_MS);
+      SteppedClocks.putAhead(cluster);
     }
     awaitAll(List.of(ArchiveRef.Requests.mend(Archive.KEY)));
     world.runForMs(QUIET_MS);
@@ -159,12 +148,6 @@ public final class Market {
       throw new Violation("RemindersFire", diedYoung + " expired before their time");
     }
     new MarketInvariants(living, deleted, archive, confirmedGifts).check();
-  }
-
-  /** Such nodes go by their last median for a while, and most clocks may have been wrong then. */
-  private boolean tooFewClocksAreLeft() {
-    return cluster.nodes().size() < 3
-        && cluster.everyRegion().stream().anyMatch(SimRegion::destroyed);
   }
 
   private void step(SimClient client) {

@@ -417,7 +417,7 @@ public final class Simulation {
   private void auditTasks() {
     if (tasks != null) {
       world.trace(() -> "PHASE audit the tasks");
-      tasks.audit();
+      tasks.audit(shape.faults().contains(SimFault.CLOCK_STEP));
       checkAlarms();
     }
   }

@@ -73,6 +73,10 @@ public record Job(long id, String path, List<Branch> branches) {
     return has(Kind.GAMBLE) || (has(Kind.LOOK_UP_OBJECT) && reason.contains("could not hold"));
   }
 
+  boolean sleeps() {
+    return has(Kind.SLEEP) || has(Kind.RETRY);
+  }
+
   private boolean has(Kind kind) {
     return branches.stream().anyMatch(it -> it.kind() == kind);
   }

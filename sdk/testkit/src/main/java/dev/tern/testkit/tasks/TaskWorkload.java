@@ -10,6 +10,7 @@ import dev.tern.core.schema.Catalog;
 import dev.tern.core.task.StuckTask;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimCluster;
+import dev.tern.testkit.cluster.SteppedClocks;
 import dev.tern.testkit.invariant.Violation;
 import dev.tern.testkit.tasks.Job.Branch;
 import dev.tern.testkit.tasks.Job.Kind;
@@ -104,9 +105,16 @@ public final class TaskWorkload {
    * Waits for each job that has begun to end by itself. Then repeats each that has a key until it
    * is confirmed, or said to be unable to go on. Then checks that no step was posted twice, and
    * that a confirmed job left just what it reported.
+   *
+   * @param clocksStepped whether a sleep or a reminder may have been dated by a clock that was
+   *     hours ahead
    */
-  public void audit() {
-    awaitEndsWithoutCallers();
+  public void audit(boolean clocksStepped) {
+    if (clocksStepped) {
+      awaitEndsWithoutCallers(it -> !it.ordered && !it.job.sleeps());
+      SteppedClocks.putAhead(cluster);
+    }
+    awaitEndsWithoutCallers(_ -> true);
     List<Submitted> open = new ArrayList<>(jobs.stream().filter(Submitted::keyed).toList());
     for (Submitted it : List.copyOf(open)) {
       insist(it.request, answer -> settles(it, answer) && open.remove(it));
@@ -124,12 +132,12 @@ public final class TaskWorkload {
     jobs.forEach(it -> check(it, byJob.getOrDefault(it.job.id(), List.of())));
   }
 
-  private void awaitEndsWithoutCallers() {
+  private void awaitEndsWithoutCallers(Predicate<Submitted> which) {
     long untilMs = world.millis() + UNATTENDED_PATIENCE_MS;
     for (long waitMs = 1000; ; waitMs = Math.min(2 * waitMs, 16_000)) {
       Map<Long, List<Posting>> byJob = postingsByJob();
       List<Submitted> halfDone =
-          jobs.stream().filter(it -> isHalfDone(it, byJob.get(it.job.id()))).toList();
+          jobs.stream().filter(which).filter(it -> isHalfDone(it, byJob.get(it.job.id()))).toList();
       if (halfDone.isEmpty()) {
         return;
       }

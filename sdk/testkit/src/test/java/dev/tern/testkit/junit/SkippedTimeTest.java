@@ -1,7 +1,9 @@
 package dev.tern.testkit.junit;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.tern.api.InDoubt;
 import java.time.Duration;
@@ -22,10 +24,12 @@ final class SkippedTimeTest {
             List.of(SeasonType.INSTANCE, SharedSeasonType.INSTANCE))) {
       SeasonRef season = SeasonRef.of(tern.in("a"), "s");
       season.begin().join();
-      assertThatThrownBy(SharedSeasonRef.of(tern.in("a"), "s").trial("s")::join)
-          .hasCauseInstanceOf(InDoubt.class);
+      SharedSeasonRef shared = SharedSeasonRef.of(tern.in("a"), "s");
+      InDoubt doubt = (InDoubt) requireNonNull(catchThrowable(shared.trial("s")::join).getCause());
 
-      tern.advance(Duration.ofDays(189));
+      tern.advance(Duration.ofDays(18));
+      shared.withIdempotencyKey(requireNonNull(doubt.idempotencyKey())).trial("s").join();
+      tern.advance(Duration.ofDays(171));
 
       assertThat(season.notes().join())
           .containsExactly(

@@ -159,6 +159,19 @@ final class ServerTasksTest {
   }
 
   @Test
+  void aClockThatIsBrieflyBehindCutsNoSleepShort() {
+    deploy(Instances.SINGLE, 60);
+    scenario.west.nodes().forEach(it -> it.process().stepWallClock(-3_600_000));
+    scenario.world.runForMs(1000);
+    call("ana", "nap");
+    scenario.west.nodes().forEach(it -> it.process().stepWallClock(3_600_000));
+    scenario.world.runForMs(55_000);
+    assertThat(notes("far")).isEqualTo("before;");
+
+    assertEndsWith("far", "before;after;");
+  }
+
+  @Test
   void oneWhoseActorIsDeletedGoesOn() {
     deploy(Instances.SINGLE, 60);
     call("ana", "nap");
