@@ -12,6 +12,7 @@ import dev.tern.core.NumberedKey;
 import dev.tern.core.shard.HostThresholds;
 import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.store.StoppedStore;
+import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.probe.MultiProbeRef;
 import dev.tern.testkit.probe.MultiProbeType;
@@ -27,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The only region has stopped while it used a shared actor, and its disks go to a new cluster. */
@@ -268,6 +270,26 @@ final class StoppedCopiesTest {
         .hasOnlyElementsOfType(Answer.Confirmed.class);
   }
 
+  @ParameterizedTest
+  @EnumSource(Stage.class)
+  void andTheKeysThatWerePooled(Stage stage) {
+    old.confirm("east", append(1));
+    SimClient gateway = old.client("east");
+    for (long tag : List.of(2L, 3L)) {
+      Request update = append(tag).withIdempotencyKey(gateway.keyOfPlayer(tag, 1).text());
+      gateway.callFresh(update, gateway.caller().newStream(), this::keepReceipt);
+    }
+
+    next.restore("east", backUp(diskAt(stage)));
+
+    assertThat(log()).containsExactly(1L, 2L, 3L);
+    assertThat(receipts)
+        .extracting(it -> ((Answer.Confirmed) inquire(it)).version())
+        .hasSize(2)
+        .isSorted()
+        .doesNotHaveDuplicates();
+  }
+
   /** The first attempt is overtaken once it has put the actor back, or has ordered the journal. */
   @ParameterizedTest
   @ValueSource(ints = {0, 100})
@@ -309,13 +331,13 @@ final class StoppedCopiesTest {
     for (int i = 0; i < updates.length; i++) {
       old.client("east")
           .caller()
-          .call(
-              keyed ? updates[i].withIdempotencyKey("key-" + i) : updates[i],
-              answer -> {
-                if (answer instanceof Answer.Tentative it) {
-                  receipts.add(requireNonNull(it.receipt()).token());
-                }
-              });
+          .call(keyed ? updates[i].withIdempotencyKey("key-" + i) : updates[i], this::keepReceipt);
+    }
+  }
+
+  private void keepReceipt(Answer answer) {
+    if (answer instanceof Answer.Tentative it) {
+      receipts.add(requireNonNull(it.receipt()).token());
     }
   }
 

@@ -4,24 +4,23 @@ import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
 import dev.tern.core.CallId;
 import dev.tern.core.NumberedKey;
+import dev.tern.core.Pooling;
 import dev.tern.core.call.CallDates;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.call.StreamPosition;
 import dev.tern.core.call.VerdictRun;
 import dev.tern.core.shard.CallAttempt;
 import dev.tern.core.shard.HostStats;
-import dev.tern.core.shard.OutcomeStore;
 import dev.tern.core.shard.RegionContact;
 import dev.tern.core.shard.Shard;
-import dev.tern.core.shard.StoredOutcome;
 import dev.tern.core.shard.TaskKeyStamp;
 import dev.tern.core.shard.TaskStorage;
 import dev.tern.core.state.LiveState;
 import dev.tern.core.state.RecordedUpdate;
 import dev.tern.core.state.StopCause;
+import java.util.HashMap;
 import java.util.Iterator;
-import java.util.function.Consumer;
-import java.util.function.IntPredicate;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Answers a copy's callers: it runs their queries, and takes their updates into the journal. */
@@ -58,8 +57,6 @@ record CopyCallHandler(
   }
 
   private void take(CallAttempt attempt) {
-    CallId call = attempt.call().id();
-    StreamPosition position = attempt.call().position();
     if (attempt.answered()) {
       return;
     }
@@ -67,24 +64,13 @@ record CopyCallHandler(
       awaitFirstState(attempt);
     } else if (attempt.isQuery()) {
       receipts.show(attempt, query(attempt));
-    } else if (!call.named() && numbered.lookUpWouldStall(call)) {
-      attempt.answer(StreamQueues.LOOKUP_GIVEN_UP);
-    } else if (mayHaveAlias(call)) {
-      queueWithAlias(attempt, position == null ? call.client() : position.stream());
-    } else if (position == null && call.named()) {
-      receipts.recall(attempt.call(), memory -> updateNamed(attempt, memory));
-    } else if (position == null) {
-      numbered.lookUp(call, archived -> updateNumbered(attempt, archived));
-    } else if (call.named()) {
-      queues.add(position.stream(), attempt, namedStep(attempt, position.stream()));
-    } else if (queues.isEmpty(position.stream()) && numbered.atHand(call)) {
-      updateNumbered(attempt, null);
     } else {
-      queues.add(
-          position.stream(),
-          attempt,
-          numberedStep(call, position.stream(), archived -> updateNumbered(attempt, archived)));
+      repeats().check(attempt);
     }
+  }
+
+  private RepeatCheck repeats() {
+    return new RepeatCheck(shard, copy, subscription, numbered, receipts, queues, this);
   }
 
   /** The answer for a numbered update that is in the journal. */
@@ -107,153 +93,17 @@ record CopyCallHandler(
     return accept(RecordedUpdate.withdrawal(named, method, bornMs), null, null);
   }
 
-  /** The lookup starts at once, so that a stream's lookups are under way side by side. */
-  private StreamQueues.Step namedStep(CallAttempt attempt, long stream) {
-    OutcomeStore.Lookup lookup =
-        shard
-            .outcomes()
-            .lookUp(receipts.key(attempt.call().id()), Receipts.unheardOf(attempt.call()));
-    if (!lookup.known()) {
-      lookup.whenKnown(copy.pinned(() -> queues.advance(stream)));
-    }
-    return new StreamQueues.Step() {
-      @Override
-      public boolean tryServe() {
-        if (lookup.known()) {
-          updateNamed(attempt, lookup.memory());
-        }
-        return lookup.known();
-      }
-
-      @Override
-      public void end() {
-        lookup.close();
-      }
-    };
-  }
-
-  /** A copy that was closed may have opened again, but its shard stays sealed. */
-  private boolean mayHaveAlias(CallId call) {
-    return NumberedKey.spells(call) && shard.sealed();
-  }
-
-  /** Looks for an update under its number and under its {@linkplain NumberedKey#aliasOf alias}. */
-  private void queueWithAlias(CallAttempt attempt, long stream) {
-    CallId call = attempt.call().id();
-    OutcomeStore.Lookup alias = shard.outcomes().lookUp(receipts.key(NumberedKey.aliasOf(call)));
-    if (!alias.known()) {
-      alias.whenKnown(copy.pinned(() -> queues.advance(stream)));
-    }
-    StreamQueues.Step byNumber =
-        numberedStep(
-            call,
-            stream,
-            archived -> {
-              if (alias.memory() instanceof StoredOutcome memory) {
-                repeatOfAlias(attempt, memory);
-              } else {
-                updateNumbered(attempt, archived);
-              }
-            });
-    queues.add(
-        stream,
-        attempt,
-        new StreamQueues.Step() {
-          @Override
-          public boolean tryServe() {
-            return alias.known() && byNumber.tryServe();
-          }
-
-          @Override
-          public void end() {
-            alias.close();
-          }
-        });
-  }
-
-  /** It never gets a receipt, which would name a number that no journal has. */
-  private void repeatOfAlias(CallAttempt attempt, StoredOutcome memory) {
-    if (memory.answerTo(attempt.call()) instanceof Answer.Tentative) {
-      receipts.withhold(attempt, () -> lookAgain(attempt));
-    } else {
-      updateNamed(attempt, memory);
-    }
-  }
-
-  /** What the archive gives is soon out of date, so it is read only in the update's turn. */
-  private StreamQueues.Step numberedStep(
-      CallId call, long stream, Consumer<@Nullable VerdictRuns> serve) {
-    return new StreamQueues.Step() {
-      private boolean reading;
-      private boolean served;
-
-      @Override
-      public boolean tryServe() {
-        if (!reading) {
-          numbered.lookUp(call, this::found);
-          reading = true;
-        }
-        return served;
-      }
-
-      private void found(@Nullable VerdictRuns archived) {
-        serve.accept(archived);
-        served = true;
-        if (reading) {
-          queues.advance(stream);
-        }
-      }
-    };
-  }
-
-  private void updateNamed(CallAttempt attempt, @Nullable StoredOutcome memory) {
-    if (memory == null) {
-      update(attempt, null, shard.clockS());
-    } else if (doubtAfterRestore(memory::outdatedIn) instanceof Answer doubt) {
-      attempt.answer(doubt);
-    } else {
-      update(attempt, memory.answerTo(attempt.call()), memory.keptAtS());
-    }
-  }
-
   /**
-   * A verdict is kept here and the state elsewhere, so a restore takes back the one and not the
-   * other. Null if none has, since this verdict was given.
+   * A socket needs no mark while its last update is here, for that has dealt with all before it.
    */
-  private @Nullable Answer doubtAfterRestore(IntPredicate outdatedIn) {
-    if (outdatedIn.test(subscription.sequencer().era())) {
-      shard.host().stats().add(HostStats.Event.OUTCOME_OUTDATED);
-      return new Answer.InDoubt(
-          "this update was confirmed, and the actor has since been restored from a backup that may lack it; read the actor, and if need be submit it under a new key");
-    }
-    // An heir has the verdicts of a region that left, and may never have had a copy of its own.
-    return !subscription.current() && outdatedIn.test(shard.host().cluster().topology().era())
-        ? new Answer.InDoubt("the actor's region has yet to say whether it was restored; try again")
-        : null;
-  }
-
-  private void updateNumbered(CallAttempt attempt, @Nullable VerdictRuns archived) {
-    CallId call = attempt.call().id();
-    if (!numbered.admits(call.client())) {
-      attempt.answer(VerdictStore.TOO_MANY_CLIENTS);
-      return;
-    }
-    ClientVerdicts account =
-        numbered.hear(call.client(), attempt.call().floor(), attempt.from(), copy.usedAtS());
-    account.noteDate(attempt.call().bornMs());
-    Answer earlier =
-        numbered.isQueued(call)
-            ? stillQueued()
-            : VerdictStore.recall(account, call.sequence(), archived);
-    if (earlier != null && account.usedForOtherMethod(call.sequence(), attempt.call().method())) {
-      attempt.answer(StoredOutcome.OTHER_METHOD);
-    } else if (earlier instanceof Answer.Confirmed
-        && doubtAfterRestore(era -> account.outdatedIn(era, call.sequence()))
-            instanceof Answer doubt) {
-      attempt.answer(doubt);
-    } else {
-      update(attempt, earlier, copy.usedAtS());
-    }
+  private @Nullable StreamPosition positionToMark(CallMessage.Call call) {
+    return call.position() instanceof StreamPosition position
+            && position.mayOvertake()
+            && call.pooledKey() instanceof Pooling.Key key
+            && (key.after() == Pooling.Key.AFTER_VERDICT
+                || numbered.wasJournaled(CallId.numbered(call.id().client(), key.after())))
+        ? position.passingNone()
+        : call.position();
   }
 
   /** Whether a query would be told that the actor is empty, only because its sequencer is late. */
@@ -300,7 +150,7 @@ record CopyCallHandler(
   }
 
   /** {@code earlier} is what an earlier attempt at the call came to, if there was one. */
-  private void update(CallAttempt attempt, @Nullable Answer earlier, long issuedAtS) {
+  void update(CallAttempt attempt, @Nullable Answer earlier, long issuedAtS) {
     Answer answer = earlier;
     StreamPosition position = attempt.call().position();
     if (attempt.answered()) {
@@ -328,27 +178,16 @@ record CopyCallHandler(
       if (NumberedKey.spells(update.id()) && shard.meta().copiesClosed()) {
         update = update.withId(NumberedKey.aliasOf(update.id()));
       }
-      answer = accept(update, position, attempt);
+      answer = accept(update, positionToMark(attempt.call()), attempt);
     }
     if (answer instanceof Answer.Tentative && shard.meta().copiesClosed()) {
-      receipts.withhold(attempt, () -> lookAgain(attempt));
+      receipts.withhold(attempt, () -> repeats().lookAgain(attempt));
     } else if (answer instanceof Answer.Tentative) {
       receipts.issue(attempt, answer, shard.clock().receiptTimeS(issuedAtS));
     } else if (earlier == null) {
       attempt.answer(answer);
     } else {
       saves.tell(attempt, earlier);
-    }
-  }
-
-  private void lookAgain(CallAttempt attempt) {
-    CallId call = attempt.call().id();
-    if (call.named()) {
-      receipts.recall(call, memory -> updateNamed(attempt, memory));
-    } else if (mayHaveAlias(call)) {
-      take(attempt);
-    } else {
-      numbered.lookUp(call, archived -> updateNumbered(attempt, archived));
     }
   }
 
@@ -415,6 +254,7 @@ record CopyCallHandler(
       }
     }
     record(update, position, answer);
+    list(attempt == null ? null : KeyPage.Entry.of(attempt.call()));
     if (attempt != null && TaskKeyStamp.isOn(attempt)) {
       receipts.answers().addStamp(update.id(), TaskKeyStamp.on(attempt.call()));
     }
@@ -461,17 +301,29 @@ record CopyCallHandler(
     // A part has no more marks than updates, which share a commit, so any of them may bear one.
     Iterator<StreamPosition> marks =
         part.marks().stream().filter(it -> !journal.marks().overtaken(it)).toList().iterator();
+    Map<CallId, KeyPage.Entry> keys = new HashMap<>();
+    part.pooled().forEach(it -> keys.put(it.number(), it));
     part.updates()
         .forEach(
-            (update, _) ->
-                record(
-                    update,
-                    marks.hasNext() ? marks.next() : null,
-                    update.id().named() ? (Answer.Tentative) answers.next() : stillQueued()));
+            (update, _) -> {
+              record(
+                  update,
+                  marks.hasNext() ? marks.next() : null,
+                  update.id().named() ? (Answer.Tentative) answers.next() : stillQueued());
+              list(keys.get(update.id()));
+            });
     numbered.restore(part.updates());
     TaskStorage records = TaskStorage.inRegion(shard, copy.id());
     part.stamps().forEach(it -> it.stamp().leave(shard, records, it.key()));
     shard.host().stats().add(HostStats.Event.UPDATE_RECOVERED, part.updates().count());
+  }
+
+  /** Lists the key of the update that has just been recorded, if it is pooled. */
+  private void list(KeyPage.@Nullable Entry key) {
+    if (key != null) {
+      numbered.list(key, copy.usedAtS());
+      receipts.answers().addKey(key);
+    }
   }
 
   private void record(
