@@ -17,6 +17,7 @@ import dev.tern.store.raft.StoreAdapters;
 import dev.tern.store.raft.config.StoreSettings;
 import dev.tern.store.raft.identity.IdentityAgent;
 import dev.tern.transport.Endpoint;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
@@ -60,7 +61,6 @@ record HostLoop(
             StoreSettings.siteTermOf(config.store().founders()),
             config.store().directory(),
             backing::identity);
-    stores.presumeFounders(config.store().founders());
     Store store = backing.storeFor(loop, stores);
     MembershipSettings place =
         new MembershipSettings(
@@ -89,6 +89,7 @@ record HostLoop(
     // A host that cannot reach the store must not be given shards.
     Runnable start =
         () -> {
+          stores.useFounding(Objects.requireNonNull(identity.store()).fixed());
           if (loop.id() == 0) {
             host.keepMarksOn(backing.marks(loop));
           }

@@ -358,6 +358,9 @@ final class NodeOperations implements OperatorApi {
 
   @Override
   public CompletableFuture<Progress> init() {
+    if (!config.is(NodeConfig.Role.STORE) && parts.identity().store() == null) {
+      return wrong("this node stores nothing; give the command to the first store node");
+    }
     return parts
         .identity()
         .found()

@@ -47,6 +47,7 @@ public final class TernNode implements AutoCloseable {
   private final HttpServer http;
   private final StuckRuns stuckRuns;
   private final IdentityAgent identity;
+  private final SeedFollower seeds;
   private final CompletableFuture<String> refusal;
 
   /** How to stop each thing that has started, the latest first. */
@@ -64,7 +65,10 @@ public final class TernNode implements AutoCloseable {
 
   /** Starts a node with exactly these actors. */
   public static TernNode start(NodeConfig config, Catalog catalog) {
-    return new TernNode(config, GuardedType.guard(catalog, config.host().runLimitMs()), null);
+    return new TernNode(
+        SeedFollower.awaitSeeds(config),
+        GuardedType.guard(catalog, config.host().runLimitMs()),
+        null);
   }
 
   /** With a {@code guest}, it is a promoted region's node. It takes that over, even if it fails. */
@@ -128,6 +132,8 @@ public final class TernNode implements AutoCloseable {
                   (its, store) -> new TernNode(its, catalog, store)));
       stops.addLast(standby::close);
       stops.push(standby.guests()::close);
+      seeds = new SeedFollower(config, this::apply);
+      stops.push(seeds::close);
       operations = new NodeOperations(config, parts, standby, catalog, reporter, transport);
       http = new HttpServer(config, transport, parts.httpLoops(), access, operations);
       if (guest == null) {
@@ -272,6 +278,10 @@ public final class TernNode implements AutoCloseable {
 
   /** Takes the settings that may change while the node runs. */
   void reconfigure(NodeConfig latest) {
+    seeds.follow(latest);
+  }
+
+  private void apply(NodeConfig latest) {
     nameStoreSeeds(latest.store().seeds());
     nameStoreDirectory(latest.store().directory());
     nameStoreRejoins(latest.store().rejoins());

@@ -42,6 +42,10 @@ class TernNodeTest {
 
   /** Node {@code index} of a region whose first {@code founders} nodes found its store. */
   private NodeConfig config(int index, int founders, String... roles) {
+    return NodeConfig.of(settings(index, founders, roles));
+  }
+
+  private Map<String, Object> settings(int index, int founders, String... roles) {
     Map<String, Object> settings = new HashMap<>();
     settings.putAll(Map.of("name", "n" + index, "region", "east", "roles", List.of(roles)));
     settings.put("data_dir", folder.resolve("n" + index).toString());
@@ -57,7 +61,7 @@ class TernNodeTest {
                     Map.of(
                         "name", "n" + i, "zone", "n" + i, "address", "127.0.0.1:" + ports.get(i)))
             .toList());
-    return NodeConfig.of(settings);
+    return settings;
   }
 
   private void start(NodeConfig... configs) throws InterruptedException {
@@ -112,6 +116,27 @@ class TernNodeTest {
 
   private String entries(int node, String key) throws Exception {
     return call(node, "SingleLog/" + key + "/entries", "[]", "read").get("result").toString();
+  }
+
+  @Test
+  void nodesJoinByOneNameAndTakeTheFoundersAndGroupsFromTheStore() throws Exception {
+    Map<String, Object> founder = settings(0, 1, "store");
+    founder.put("store.groups", 3);
+    start(NodeConfig.of(founder));
+
+    start(joiner(1, "host"), joiner(2, "host", "store"));
+
+    for (int key = 0; key < 20; key++) {
+      append(1, "k" + key, "a");
+      assertThat(append(2, "k" + key, "b")).isEqualTo(2);
+    }
+  }
+
+  private NodeConfig joiner(int index, String... roles) {
+    Map<String, Object> settings = settings(index, 1, roles);
+    settings.keySet().removeAll(List.of("store.founders", "network.seeds"));
+    settings.put("store.seeds", "localhost:" + ports.getFirst());
+    return NodeConfig.of(settings);
   }
 
   @Test

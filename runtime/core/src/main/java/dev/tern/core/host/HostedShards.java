@@ -44,7 +44,6 @@ final class HostedShards {
     this.settings = settings;
     this.landlord = landlord;
     this.doubt = new FenceFailureLatch(context);
-    laneOf(context.store().groups() - 1);
   }
 
   private CommitPipeline laneOf(int group) {

@@ -1,6 +1,7 @@
 package dev.tern.server.config;
 
 import dev.tern.core.port.Address;
+import dev.tern.store.raft.config.StoreSettings;
 import dev.tern.transport.RateLimits;
 import java.nio.file.Path;
 import java.util.List;
@@ -100,10 +101,34 @@ public record NodeConfig(
                     network.host(),
                     network.port()));
       }
-      if (atOwnAddress && !is(Role.STORE)) {
+      if (atOwnAddress && !is(Role.STORE) && !joinsBySeeds()) {
         throw new BadConfig("store.founders lists this node, so its roles must include \"store\"");
       }
     }
+  }
+
+  private boolean joinsBySeeds() {
+    return !store.stated().founders() && (store.seedName() != null || !store.seeds().isEmpty());
+  }
+
+  /** With these as {@code store.seeds}. */
+  public NodeConfig withStoreSeeds(List<Address> found) {
+    return new NodeConfig(
+        cluster,
+        name,
+        region,
+        zone,
+        roles,
+        dataDir,
+        formerRegions,
+        network,
+        host,
+        store.withSeeds(found),
+        sight,
+        limits,
+        fence,
+        standby,
+        security);
   }
 
   /** The name of a promoted region's node, on the machine of another. */
@@ -120,10 +145,15 @@ public record NodeConfig(
     return new Address(region, network.host(), network.port(), 0);
   }
 
-  /** The hosts to ask first: {@code network.seeds}, or else the store's founders. */
+  /** The hosts to ask first: {@code network.seeds}, or else the store's founders or its seeds. */
   public List<Address> seeds() {
-    return network.seeds().isEmpty()
-        ? store.founders().stream().map(founder -> founder.address().withEndpoint(0)).toList()
-        : network.seeds();
+    if (!network.seeds().isEmpty()) {
+      return network.seeds();
+    }
+    return (joinsBySeeds()
+            ? store.seeds().stream()
+            : store.founders().stream().map(StoreSettings.Node::address))
+        .map(it -> it.withEndpoint(0))
+        .toList();
   }
 }

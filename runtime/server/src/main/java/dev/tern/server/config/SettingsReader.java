@@ -104,6 +104,10 @@ final class SettingsReader {
         });
   }
 
+  boolean has(String key) {
+    return values.containsKey(key);
+  }
+
   boolean hasTable(String name) {
     return values.keySet().stream().anyMatch(key -> key.startsWith(name + "."));
   }

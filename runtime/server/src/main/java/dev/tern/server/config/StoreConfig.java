@@ -13,7 +13,10 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The {@code [store]} table. {@link StoreSettings} says what each value means. */
+/**
+ * The {@code [store]} table. {@link StoreSettings} says what each value means. With a {@code
+ * seedName}, the seeds are what that last gave.
+ */
 public record StoreConfig(
     List<Node> founders,
     List<Address> seeds,
@@ -27,7 +30,9 @@ public record StoreConfig(
     int batchGapUs,
     ScrubSettings scrub,
     @Nullable String postgresUrl,
-    boolean postgresNeedsStandby) {
+    boolean postgresNeedsStandby,
+    StoreSettings.Stated stated,
+    @Nullable SeedName seedName) {
 
   static StoreConfig read(SettingsReader settings, Address self) {
     String region = self.region();
@@ -51,9 +56,15 @@ public record StoreConfig(
     int memoryMib = settings.number("store.memory_mib", thirdOfHeapMib, 32, 1 << 24);
     // Each snapshot forces a fold, and larger folds are merged less. See journal/bytes-at-home.md.
     int snapshotLogMib = Math.clamp(memoryMib / 3, 256, 512);
+    SeedName seedName =
+        settings.optional("store.seeds", it -> it) instanceof String
+            ? settings.required("store.seeds", it -> SeedName.parse(region, (String) it))
+            : null;
     return new StoreConfig(
         founders,
-        settings.list("store.seeds", List.of(), seed -> ValueParsers.addressIn(region, seed)),
+        seedName != null
+            ? List.of()
+            : settings.list("store.seeds", List.of(), seed -> ValueParsers.addressIn(region, seed)),
         settings.number("store.groups", 1, 1, Limits.SHARDS),
         directory,
         settings.number("store.rejoins", 0, 0, Integer.MAX_VALUE),
@@ -73,7 +84,9 @@ public record StoreConfig(
             settings.number("store.scrub_interval_s", 3600, 1, 31_536_000) * 1000L,
             (long) settings.number("store.scrub_mib_per_s", 8, 1, 10_000) << 20),
         postgresUrl(settings),
-        settings.flag("store.postgres_needs_standby", true));
+        settings.flag("store.postgres_needs_standby", true),
+        new StoreSettings.Stated(settings.has("store.founders"), settings.has("store.groups")),
+        seedName);
   }
 
   private static @Nullable String postgresUrl(SettingsReader settings) {
@@ -111,6 +124,25 @@ public record StoreConfig(
         .toList();
   }
 
+  StoreConfig withSeeds(List<Address> found) {
+    return new StoreConfig(
+        founders,
+        found,
+        groups,
+        directory,
+        rejoins,
+        memoryBytes,
+        replaceAfterMs,
+        snapshotLogBytes,
+        writePath,
+        batchGapUs,
+        scrub,
+        postgresUrl,
+        postgresNeedsStandby,
+        stated,
+        seedName);
+  }
+
   /** What each guest store on this node may take beside {@link #memoryBytes}. */
   public long guestMemoryBytes() {
     return Math.max(32 << 20, memoryBytes / 2);
@@ -131,11 +163,14 @@ public record StoreConfig(
         batchGapUs,
         scrub,
         null,
-        postgresNeedsStandby);
+        postgresNeedsStandby,
+        StoreSettings.Stated.ALL,
+        null);
   }
 
   public StoreSettings settingsOf(Node self) {
     return StoreSettings.defaults(self, founders, groups, directory, memoryBytes)
+        .stating(stated)
         .withSeeds(seeds)
         .withRejoins(rejoins)
         .withReplaceAfterMs(replaceAfterMs)

@@ -14,6 +14,7 @@ import dev.tern.store.raft.adapter.RaftDirectory;
 import dev.tern.store.raft.adapter.RaftStore;
 import dev.tern.store.raft.adapter.ShardRoutes;
 import dev.tern.store.raft.config.StoreSettings;
+import dev.tern.store.raft.identity.FixedSettings;
 import dev.tern.store.raft.identity.StampedNetwork;
 import dev.tern.store.raft.identity.StoreIdentity;
 import dev.tern.store.raft.placement.InitialMembers;
@@ -87,9 +88,13 @@ public final class StoreAdapters {
     return directory;
   }
 
-  /** Lets a region's first layout meet its replicas before any leader has named them. */
-  public void presumeFounders(List<StoreSettings.Node> founders) {
-    List<List<Address>> members = InitialMembers.members(founders, store.groups());
+  /**
+   * Says how the store was founded, which the configuration need not. So a region's first layout
+   * meets its replicas before any leader has named them. Call it before any shard is asked for.
+   */
+  public void useFounding(FixedSettings founding) {
+    groups.foundedWith(founding.groups());
+    List<List<Address>> members = InitialMembers.members(founding.founders(), founding.groups());
     for (int group = 0; group < members.size(); group++) {
       groups.client(group).presumeMembers(members.get(group));
     }

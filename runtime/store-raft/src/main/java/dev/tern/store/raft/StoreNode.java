@@ -36,6 +36,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -69,23 +70,24 @@ public final class StoreNode {
             folder, loop, network, settings, platform.workers()::chore, platform.database());
     Network stamped = new StampedNetwork(network, identity::store, identity::heardStranger);
     if (identity.store() != null) {
-      run(folder, stamped, settings);
+      run(folder, stamped);
       return;
     }
     identity.onAdopted(
         () -> {
           try {
-            run(folder, stamped, settings);
+            run(folder, stamped);
           } catch (IOException | IdentityMismatch e) {
             identity.mismatch().complete("cannot use " + folder + ": " + e);
           }
         });
   }
 
-  private void run(Path folder, Network network, StoreSettings settings) throws IOException {
+  private void run(Path folder, Network network) throws IOException {
     if (stopped) {
       return;
     }
+    StoreSettings settings = identity.settingsIn(Objects.requireNonNull(identity.store()));
     LocalReplicas holdings =
         new LocalReplicas(folder, loop, network, cutNumber, settings, platform, identity);
     ShippingService shipping = new ShippingService(loop, folder, holdings, platform.workers());

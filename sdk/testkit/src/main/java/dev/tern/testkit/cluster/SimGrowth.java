@@ -33,7 +33,10 @@ final class SimGrowth {
   void step(Topology topology, int region) {
     int running = store.logs().size();
     int listed = Math.max(store.groups(), topology.standby(region).grownTo());
-    if (listed == running && 2 * running <= MOST_GROUPS && world.millis() >= doubleAtMs && world.takeTurnToGrow()) {
+    if (listed == running
+        && 2 * running <= MOST_GROUPS
+        && world.millis() >= doubleAtMs
+        && world.takeTurnToGrow()) {
       doubleAtMs = world.millis() + world.random().nextInt(LONGEST_GAP_MS);
       store.found(2 * running);
     }

@@ -31,9 +31,14 @@ public final class ShardRoutes {
   public ShardRoutes(Loop loop, Network network, Address self, List<Address> given, int founded) {
     seeds = new RegionSeeds(given);
     connect = group -> new GroupClient(loop, network, self, group, seeds.nodes());
-    layout = new GroupLayout(founded, founded);
+    foundedWith(founded);
+  }
+
+  /** Forgets where the shards were found. */
+  public void foundedWith(int groups) {
+    layout = new GroupLayout(groups, groups);
     Arrays.fill(routes, UNUSED);
-    client(founded - 1);
+    client(groups - 1);
   }
 
   public GroupClient client(int group) {

@@ -37,7 +37,8 @@ public record StoreSettings(
     long snapshotLogBytes,
     WritePath writePath,
     int batchGapUs,
-    ScrubSettings scrub) {
+    ScrubSettings scrub,
+    Stated stated) {
   /** The endpoint at which a node's replicas listen. */
   public static final int ENDPOINT = 1000;
 
@@ -48,6 +49,11 @@ public record StoreSettings(
     public Node {
       address = address.withEndpoint(ENDPOINT);
     }
+  }
+
+  /** A setting that the configuration leaves out counts only for a founding. */
+  public record Stated(boolean founders, boolean groups) {
+    public static final Stated ALL = new Stated(true, true);
   }
 
   /** How a committed write reaches RocksDB. A replica may change it between runs. */
@@ -96,7 +102,8 @@ public record StoreSettings(
         256 << 20,
         WritePath.FOLDED,
         2000,
-        ScrubSettings.DEFAULT);
+        ScrubSettings.DEFAULT,
+        Stated.ALL);
   }
 
   /** How many promotions lie behind a store with these founders, once it serves. */
@@ -117,7 +124,35 @@ public record StoreSettings(
         snapshotLogBytes,
         writePath,
         batchGapUs,
-        scrub);
+        scrub,
+        stated);
+  }
+
+  /** With what a store was founded with, in place of what is not stated. */
+  public StoreSettings ofStore(List<Node> itsFounders, int itsGroups) {
+    return with(
+        stated.founders ? founders : itsFounders, stated.groups ? groups : itsGroups, stated);
+  }
+
+  public StoreSettings stating(Stated which) {
+    return with(founders, groups, which);
+  }
+
+  private StoreSettings with(List<Node> first, int firstGroups, Stated which) {
+    return new StoreSettings(
+        self,
+        first,
+        seeds,
+        firstGroups,
+        directoryFounders,
+        rejoins,
+        memoryBytes,
+        replaceAfterMs,
+        snapshotLogBytes,
+        writePath,
+        batchGapUs,
+        scrub,
+        which);
   }
 
   public StoreSettings withRejoins(int count) {
@@ -133,7 +168,8 @@ public record StoreSettings(
         snapshotLogBytes,
         writePath,
         batchGapUs,
-        scrub);
+        scrub,
+        stated);
   }
 
   public StoreSettings withReplaceAfterMs(long silenceMs) {
@@ -149,7 +185,8 @@ public record StoreSettings(
         snapshotLogBytes,
         writePath,
         batchGapUs,
-        scrub);
+        scrub,
+        stated);
   }
 
   public StoreSettings withSnapshotLogBytes(long bytes) {
@@ -165,7 +202,8 @@ public record StoreSettings(
         bytes,
         writePath,
         batchGapUs,
-        scrub);
+        scrub,
+        stated);
   }
 
   public StoreSettings withWritePath(WritePath path) {
@@ -181,7 +219,8 @@ public record StoreSettings(
         snapshotLogBytes,
         path,
         batchGapUs,
-        scrub);
+        scrub,
+        stated);
   }
 
   public StoreSettings withBatchGapUs(int gapUs) {
@@ -197,7 +236,8 @@ public record StoreSettings(
         snapshotLogBytes,
         writePath,
         gapUs,
-        scrub);
+        scrub,
+        stated);
   }
 
   public StoreSettings withScrub(ScrubSettings scrubbing) {
@@ -213,7 +253,8 @@ public record StoreSettings(
         snapshotLogBytes,
         writePath,
         batchGapUs,
-        scrubbing);
+        scrubbing,
+        stated);
   }
 
   public static List<Address> atEndpoint(List<Address> addresses) {

@@ -423,6 +423,13 @@ final class GuardedReplica implements Replica, ReplicaRun.Owner {
   }
 
   @Override
+  public void snapshotSoon() {
+    if (member() instanceof AdmittedReplica member) {
+      member.snapshotSoon();
+    }
+  }
+
+  @Override
   public LogPosition committed() {
     long term = servingTerm();
     return term != 0 && member() instanceof AdmittedReplica member

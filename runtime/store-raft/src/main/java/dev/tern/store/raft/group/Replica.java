@@ -110,6 +110,9 @@ public interface Replica {
    */
   boolean purgeThrough(long index);
 
+  /** Replaces the snapshot, which keeps files that the machine has since rewritten. */
+  void snapshotSoon();
+
   /** Finds out whether a group of these members, who are in several regions, has outgrown it. */
   void compareWith(List<Address> members);
 

@@ -108,7 +108,9 @@ public final class IdentityAgent {
       waitingFor = "this node's disk is empty, and it is asking for the region's store";
     }
     poll = new IdentityPoll(loop, network, settings);
-    beacon = new SuccessorBeacon(loop, network, settings, this::store, () -> replicas.get());
+    beacon =
+        new SuccessorBeacon(
+            loop, network, settings.self().address(), this::store, () -> replicas.get());
     startedAtMs = loop.millis();
     strangerHeardAtMs = startedAtMs - EAGER_FOR_MS;
     network.listen(Protocol.IDENTITY, this::receive);
@@ -182,7 +184,7 @@ public final class IdentityAgent {
     loop.execute(
         () -> {
           seeds = settings.withSeeds(nodes).seeds();
-          poll.meet(seeds);
+          poll.meetListed(seeds);
         });
   }
 
@@ -249,9 +251,12 @@ public final class IdentityAgent {
 
   /** In the only region of a cluster, the founders stand for an empty list of seeds. */
   private Stream<Address> listed() {
-    return seeds.isEmpty() && directoryIsAtHome()
-        ? settings.founders().stream().map(StoreSettings.Node::address)
-        : seeds.stream();
+    return seeds.isEmpty() && directoryIsAtHome() ? founders().stream() : seeds.stream();
+  }
+
+  private List<Address> founders() {
+    return (store() instanceof StoreIdentity it ? it.fixed() : fixed)
+        .founders().stream().map(StoreSettings.Node::address).toList();
   }
 
   /** Whether this node or a neighbour knows the directory's members, and all are in this region. */
@@ -311,6 +316,7 @@ public final class IdentityAgent {
     boolean challenged = loop.millis() - strangerHeardAtMs < EAGER_FOR_MS;
     if (!mismatch.isDone() && (!confirmed || challenged || summary.asking())) {
       poll.meet(summary.members());
+      poll.meet(founders());
       boolean mayFound = settings.founders().getFirst().address().equals(settings.self().address());
       poll.ask((mayFound && store() == null) || (asksAbroad && summary.asking()));
     }
@@ -416,7 +422,14 @@ public final class IdentityAgent {
   }
 
   private @Nullable String differenceFrom(StoreIdentity store) {
-    return fixed.differenceFrom(store.fixed(), "the region's store").orElse(null);
+    return FixedSettings.of(settingsIn(store), database)
+        .differenceFrom(store.fixed(), "the region's store")
+        .orElse(null);
+  }
+
+  /** The node's settings, with what they leave out taken from its store. */
+  public StoreSettings settingsIn(StoreIdentity store) {
+    return settings.ofStore(store.fixed().founders(), store.fixed().groups());
   }
 
   private void refuse(String reason) {

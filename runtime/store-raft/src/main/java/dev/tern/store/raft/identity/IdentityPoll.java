@@ -38,6 +38,11 @@ final class IdentityPoll {
     contacts.addAll(settings.directoryFounders());
   }
 
+  /** A group may wait for each of these, so none is left out. */
+  void meetListed(List<Address> nodes) {
+    contacts.addAll(nodes);
+  }
+
   /** Adds nodes to ask, since those in the configuration may have been replaced. */
   void meet(List<Address> nodes) {
     if (contacts.size() < MAX_CONTACTS) {

@@ -3,7 +3,6 @@ package dev.tern.store.raft.identity;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Network;
-import dev.tern.store.raft.config.StoreSettings;
 import dev.tern.store.raft.group.GroupSettings;
 import java.util.List;
 import java.util.function.Supplier;
@@ -22,7 +21,6 @@ final class SuccessorBeacon {
   private final Loop loop;
   private final Network network;
   private final Address self;
-  private final List<Address> founders;
   private final Supplier<@Nullable StoreIdentity> store;
   private final Supplier<ReplicaSummary> replicas;
   private Loop.Timer timer;
@@ -30,15 +28,14 @@ final class SuccessorBeacon {
   SuccessorBeacon(
       Loop loop,
       Network network,
-      StoreSettings settings,
+      Address self,
       Supplier<@Nullable StoreIdentity> store,
       Supplier<ReplicaSummary> replicas) {
     this.loop = loop;
     this.network = network;
     this.store = store;
     this.replicas = replicas;
-    self = settings.self().address();
-    founders = settings.founders().stream().map(StoreSettings.Node::address).toList();
+    this.self = self;
     timer = loop.scheduleMs(0, this::tick);
   }
 
@@ -47,12 +44,15 @@ final class SuccessorBeacon {
   }
 
   private void tick() {
+    StoreIdentity own = store.get();
+    List<Address> founders =
+        own == null ? List.of() : own.founders().stream().map(FoundingDisk::node).toList();
     if (founders.contains(self)) {
       return; // The others ask it.
     }
     timer = loop.scheduleMs(EVERY_MS, this::tick);
     ReplicaSummary known = replicas.get();
-    if (store.get() instanceof StoreIdentity own && known.members().contains(self)) {
+    if (own != null && known.members().contains(self)) {
       IdentityMessage word = new IdentityMessage.Replaced(own.id(), known.members());
       Stream.concat(founders.stream(), known.retired().stream())
           .distinct()

@@ -238,6 +238,19 @@ public final class TableMachine implements ReplicatedStateMachine {
         && !it.serves(shard, open.state(shard));
   }
 
+  /** As {@link Tables#mayReclaim}. A backup's view would keep the rows. */
+  public boolean mayReclaim() {
+    return rules instanceof RegionRules
+        && tables instanceof Tables open
+        && open.mayReclaim()
+        && !hasViews();
+  }
+
+  /** As {@link Tables#reclaim}. */
+  public boolean reclaim() throws IOException {
+    return read(Tables::reclaim);
+  }
+
   public @Nullable Compacted compacted(int shard) {
     return compacted.get(shard);
   }

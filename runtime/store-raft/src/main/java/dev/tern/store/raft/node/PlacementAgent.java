@@ -58,6 +58,7 @@ public final class PlacementAgent {
   private final ShippingService shipping;
   private final ShardRoutes routes;
   private final ShardMover mover;
+  private final SpaceReclaim reclaim;
 
   /** Null if the shards are in a database. */
   private final @Nullable StoreGrowth growth;
@@ -107,6 +108,7 @@ public final class PlacementAgent {
     routes = new ShardRoutes(loop, network, self, region, settings.groups());
     directoryGroup = new GroupClient(loop, network, self, DIRECTORY, world);
     mover = new ShardMover(loop, workers, routes, holdings, settings);
+    reclaim = new SpaceReclaim(loop, platform.background(), holdings);
     holdings.onChange(mover::round);
     growth =
         platform.database().holdsShards()
@@ -202,6 +204,7 @@ public final class PlacementAgent {
     asLeaderOf(0, this::planRegion);
     planDirectory();
     holdings.ageViews();
+    reclaim.round();
     if (holdings.ranSecondDirectory()) {
       holdings.keptClaims().pursue(new RaftDirectory(loop, directoryGroup));
     }

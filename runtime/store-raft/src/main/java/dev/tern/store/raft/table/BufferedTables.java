@@ -93,6 +93,7 @@ public final class BufferedTables implements Tables {
 
   private final RocksDatabase database;
   private final AppliedState progress;
+  private final SpaceSurvey survey;
   private final LongSupplier shareBytes;
   private final double overlayPart;
   private final SlabPool slabs = new SlabPool();
@@ -139,6 +140,7 @@ public final class BufferedTables implements Tables {
     // A little different on each replica, so that they do not all fold at the same entry.
     overlayPart = ThreadLocalRandom.current().nextDouble(0.6, 0.67);
     this.shareBytes = shareBytes;
+    survey = new SpaceSurvey(this, database);
     Arrays.setAll(shardLocks, shard -> new ReentrantLock());
     layers = new Layers(new Memtable(slabs), List.of(), database.pin());
     try {
@@ -340,6 +342,21 @@ public final class BufferedTables implements Tables {
   public void compact(int shard) throws IOException {
     flush();
     database.compact(shard);
+  }
+
+  @Override
+  public boolean mayReclaim() {
+    return survey.isDue();
+  }
+
+  @Override
+  public boolean reclaim() throws IOException {
+    boolean wasteful = survey.findsWaste();
+    if (wasteful) {
+      flush();
+      database.compactAll();
+    }
+    return wasteful;
   }
 
   @Override

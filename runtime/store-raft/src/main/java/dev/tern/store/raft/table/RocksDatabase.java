@@ -24,11 +24,13 @@ import org.rocksdb.InfoLogLevel;
 import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.Options;
+import org.rocksdb.Range;
 import org.rocksdb.RateLimiter;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
+import org.rocksdb.SizeApproximationFlag;
 import org.rocksdb.Slice;
 import org.rocksdb.Snapshot;
 import org.rocksdb.SstPartitionerFactory;
@@ -114,7 +116,7 @@ final class RocksDatabase implements AutoCloseable {
   private int unmergedFiles;
   private long mergeBytesASecond = MergePlan.LEAST_BYTES_A_SECOND;
   private int erasures;
-  private long lastFoldNanos = System.nanoTime();
+  private volatile long lastFoldNanos = System.nanoTime();
 
   RocksDatabase(
       Path folder, BlockCache cache, long memtableBytes, Compaction compaction, boolean folded)
@@ -327,14 +329,41 @@ final class RocksDatabase implements AutoCloseable {
         .toList();
   }
 
+  long lastFoldNanos() {
+    return lastFoldNanos;
+  }
+
+  /** About what the files take for the shards in {@code [from, to)}, replaced rows included. */
+  long storedBytes(int from, int to) {
+    long bytes = 0;
+    for (int first = from; first < Math.min(to, from + PARTS); first++) {
+      int last = first + (to - 1 - first) / PARTS * PARTS;
+      try (Slice start = new Slice(rowKey(first, new byte[0]));
+          Slice end = new Slice(rowKey(last, new byte[] {-1}))) {
+        bytes +=
+            rocks
+                .getApproximateSizes(
+                    List.of(new Range(start, end)), SizeApproximationFlag.INCLUDE_FILES)[0];
+      }
+    }
+    return bytes;
+  }
+
+  /** A part at a time, so that it needs room for a second copy of only one. */
+  void compactAll() throws IOException {
+    for (int part = 0; part < PARTS; part++) {
+      compact(new byte[] {(byte) part}, new byte[] {(byte) part, -1, -1, -1});
+    }
+  }
+
   void compact(int shard) throws IOException {
+    compact(rowKey(shard, new byte[0]), rowKey(shard, new byte[] {-1, -1}));
+  }
+
+  private void compact(byte[] from, byte[] to) throws IOException {
     changePace(() -> erasures++);
     try {
-      rocks.compactRange(
-          rocks.getDefaultColumnFamily(),
-          rowKey(shard, new byte[0]),
-          rowKey(shard, new byte[] {-1, -1}),
-          compacting);
+      rocks.compactRange(rocks.getDefaultColumnFamily(), from, to, compacting);
     } catch (RocksDBException e) {
       throw failure(e);
     } finally {

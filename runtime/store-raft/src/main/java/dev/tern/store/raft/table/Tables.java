@@ -85,6 +85,19 @@ public interface Tables extends AutoCloseable {
   /** Rewrites a shard's files, so that none holds a row that has been replaced. Writes go on. */
   void compact(int shard) throws IOException;
 
+  /** Whether it is time to call {@link #reclaim}. It does not block. */
+  default boolean mayReclaim() {
+    return false;
+  }
+
+  /**
+   * Rewrites all files if much of them is rows that are gone, and returns whether it did. It blocks
+   * for long, and writes go on.
+   */
+  default boolean reclaim() throws IOException {
+    return false;
+  }
+
   /** The sorted files in use just now. They never change, but may be deleted at any time. */
   List<Path> files();
 
