@@ -122,9 +122,8 @@ class TernNodeTest {
   void nodesJoinByOneNameAndTakeTheFoundersAndGroupsFromTheStore() throws Exception {
     Map<String, Object> founder = settings(0, 1, "store");
     founder.put("store.groups", 3);
-    start(NodeConfig.of(founder));
 
-    start(joiner(1, "host"), joiner(2, "host", "store"));
+    start(NodeConfig.of(founder), joiner(1, "host"), joiner(2, "host", "store"));
 
     for (int key = 0; key < 20; key++) {
       append(1, "k" + key, "a");
