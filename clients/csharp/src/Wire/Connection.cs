@@ -205,7 +205,7 @@ namespace Tern.Wire
             else
             {
                 (_region, _trouble, TakesNumberedKeys) = (reply.Region, null, reply.Protocol >= 2);
-                Current = new ConnectedNode(_options.Nodes[_turn], reply.Region, reply.RegionId);
+                Current = new ConnectedNode(_options.Nodes[_turn], reply.Region, reply.RegionId) { Pool = reply.Pool };
                 _beats = reply.HeartbeatMs <= HeartbeatMs;
                 ExpectLife();
                 _listener.Connected(Current);

@@ -10,6 +10,7 @@ import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
+import dev.tern.core.Pooling;
 import dev.tern.core.call.CallMessage.Call;
 import dev.tern.core.call.CallMessage.Replies;
 import dev.tern.core.call.CallMessage.Reply;
@@ -18,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 final class RunCodecTest {
@@ -25,6 +27,7 @@ final class RunCodecTest {
 
   private final SplittableRandom random = new SplittableRandom(1);
   private int oddsOfChange = 30;
+  private boolean pooled;
 
   @Test
   void everyCallOfARunArrivesAsItWouldAlone() {
@@ -92,6 +95,14 @@ final class RunCodecTest {
     assertThatThrownBy(() -> CallMessage.read(in)).isInstanceOf(Malformed.class);
   }
 
+  private @Nullable Pooling pooling(long number) {
+    if (odd() > 0) {
+      return new Pooling.Page(odd(), number);
+    }
+    pooled ^= odd() > 0;
+    return pooled ? new Pooling.Key(CallId.numbered(-number, odd()), number, odd()) : null;
+  }
+
   private List<Call> calls(int count, ActorId actor) {
     List<Call> calls = new ArrayList<>();
     for (long i = 1; i <= count; i++) {
@@ -113,7 +124,8 @@ final class RunCodecTest {
               odd(),
               "c".repeat(odd()),
               1000L - odd(),
-              odd()));
+              odd(),
+              pooling(i)));
     }
     return calls;
   }

@@ -6,6 +6,7 @@ import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.NumberedKey;
+import dev.tern.core.Pooling;
 import dev.tern.core.caller.AttemptObserver;
 import dev.tern.core.port.Address;
 import dev.tern.transport.Endpoint;
@@ -214,10 +215,12 @@ public final class PlayerClient {
         return new UUID(loop.random().nextLong(), loop.random().nextLong()).toString();
       }
       int region = connection.regionId();
-      key =
-          key == null
-              ? numbers.next(request, region)
-              : new NumberedKey(region, key.stream(), key.number(), key.floor());
+      key = key == null ? numbers.next(request, region) : key;
+      Pooling.Page page = key.page();
+      if (request.method().mayBeTentative() && (page == null || page.pool() != connection.pool())) {
+        page = new Pooling.Page(connection.pool(), connection.timeMs() / 1000);
+      }
+      key = new NumberedKey(region, key.stream(), key.number(), key.floor(), page);
       return key.text();
     }
 
