@@ -148,8 +148,7 @@ public final class Sequencer {
         feed.cached(follower, it);
         orderer.scheduleSlice();
       }
-      case ResultsStored it when it.declined() -> verdicts.declined(follower, it.ticket());
-      case ResultsStored it -> verdicts.stored(follower, it.ticket());
+      case ResultsStored it -> verdicts.take(follower, it);
     }
   }
 
@@ -193,7 +192,7 @@ public final class Sequencer {
       feed.cached(
           follower,
           new Cached(
-              activation.id(), follower.subscription, CopyProgress.UNKNOWN, before, false, false));
+              activation.id(), follower.subscription, CopyProgress.UNKNOWN, before, false, true));
     }
     batches.forEach(batch -> room.admit(follower, batch));
     orderer.scheduleSlice();

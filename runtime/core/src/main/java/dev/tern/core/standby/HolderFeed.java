@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A leader's pipeline of entries to the standby or to the spare, under one term. */
 final class HolderFeed {
-  private static final int SPAN_BYTES = 1 << 20;
+  static final int SPAN_BYTES = 1 << 20;
   private static final int WINDOW_REQUESTS = 64;
   private static final int RETRY_MS = 100;
 
@@ -19,6 +19,8 @@ final class HolderFeed {
   private final BiConsumer<LogSpan, Consumer<Result<StandbyReply>>> sender;
   private final Predicate<StandbyHeader> counts;
   private final Runnable advanced;
+  private final @Nullable CatchUpReader catchUp;
+  private final AnswerTimes answers = new AnswerTimes();
   private LagGauge lag;
 
   /** What the holder has said that it holds, or null before it has. */
@@ -44,12 +46,14 @@ final class HolderFeed {
       Loop loop,
       ShippedLog log,
       ColdStartHold hold,
+      @Nullable CatchUpReader catchUp,
       BiConsumer<LogSpan, Consumer<Result<StandbyReply>>> sender,
       Predicate<StandbyHeader> counts,
       Runnable advanced) {
     this.loop = loop;
     this.log = log;
     this.hold = hold;
+    this.catchUp = catchUp;
     this.sender = sender;
     this.counts = counts;
     this.advanced = advanced;
@@ -89,13 +93,25 @@ final class HolderFeed {
     return Math.max(silentMs(), hold.holds() ? 0 : lag.read(log.end(), held().position()));
   }
 
+  /** Whether its last request failed, or it has yet to answer any. */
+  boolean isAway() {
+    return probing;
+  }
+
+  AnswerTimes answers() {
+    return answers;
+  }
+
   /** Sends what the holder lacks, until so much is on its way. */
   void feed(int windowBytes) {
     while (!probing
         && sent < log.end()
         && bytesInFlight < windowBytes
         && requestsInFlight < WINDOW_REQUESTS) {
-      LogSpan span = log.read(sent, SPAN_BYTES);
+      if (catchUp != null && catchUp.isBusyAfter(sent, lagMs())) {
+        return;
+      }
+      LogSpan span = catchUp != null ? catchUp.read(sent, SPAN_BYTES) : log.read(sent, SPAN_BYTES);
       outOfLog = span == null;
       if (span == null || !hold.lets(span)) {
         return;
@@ -135,7 +151,9 @@ final class HolderFeed {
     long through = span.through().position();
     bytesInFlight += bytes;
     requestsInFlight++;
-    sentAtMs = loop.millis();
+    long leftAtMs = loop.millis();
+    sentAtMs = leftAtMs;
+    answers.sent(leftAtMs);
     sender.accept(
         span,
         result -> {
@@ -145,6 +163,10 @@ final class HolderFeed {
               result instanceof Result.Ok<StandbyReply>(StandbyReply reply)
                   && reply.header().through().position() < heldBefore;
           boolean taken = heard(result) && held().position() >= through;
+          answers.ended(leftAtMs, result instanceof Result.Ok, loop.millis());
+          if (catchUp != null) {
+            catchUp.answered(bytes, taken, leftAtMs);
+          }
           if (sentInRound == round) {
             probing = !taken;
             if (!taken) {

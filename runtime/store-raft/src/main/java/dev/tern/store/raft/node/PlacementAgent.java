@@ -18,6 +18,7 @@ import dev.tern.store.raft.machine.DirectoryRequests;
 import dev.tern.store.raft.placement.DirectoryPlanner;
 import dev.tern.store.raft.placement.GroupCountPlanner;
 import dev.tern.store.raft.placement.RegionPlanner;
+import dev.tern.store.raft.wire.DiskShare;
 import dev.tern.store.raft.wire.GroupView;
 import dev.tern.store.raft.wire.PlacementPlan;
 import dev.tern.store.raft.wire.ReplicaReply;
@@ -58,6 +59,7 @@ public final class PlacementAgent {
   private final ShippingService shipping;
   private final ShardRoutes routes;
   private final ShardMover mover;
+  private final SpaceReclaim reclaim;
 
   /** Null if the shards are in a database. */
   private final @Nullable StoreGrowth growth;
@@ -66,6 +68,7 @@ public final class PlacementAgent {
   private final CompletableFuture<Void> drained = new CompletableFuture<>();
 
   private volatile boolean draining;
+  private volatile DiskShare share = DiskShare.ALONE;
   private Loop.Timer round;
   private Layout followed = new Layout(0, List.of());
 
@@ -107,6 +110,7 @@ public final class PlacementAgent {
     routes = new ShardRoutes(loop, network, self, region, settings.groups());
     directoryGroup = new GroupClient(loop, network, self, DIRECTORY, world);
     mover = new ShardMover(loop, workers, routes, holdings, settings);
+    reclaim = new SpaceReclaim(loop, platform.background(), holdings);
     holdings.onChange(mover::round);
     growth =
         platform.database().holdsShards()
@@ -121,6 +125,10 @@ public final class PlacementAgent {
   public CompletableFuture<Void> drain() {
     draining = true;
     return drained;
+  }
+
+  public void shareDisk(DiskShare with) {
+    share = with;
   }
 
   public void stop() {
@@ -202,6 +210,7 @@ public final class PlacementAgent {
     asLeaderOf(0, this::planRegion);
     planDirectory();
     holdings.ageViews();
+    reclaim.round();
     if (holdings.ranSecondDirectory()) {
       holdings.keptClaims().pursue(new RaftDirectory(loop, directoryGroup));
     }
@@ -217,6 +226,7 @@ public final class PlacementAgent {
                 holdings.ready(),
                 draining,
                 holdings.checkDisk().failing(),
+                share,
                 loop.lagMicros(),
                 holdings.led(),
                 List.copyOf(hostedUntilMs.keySet()),
