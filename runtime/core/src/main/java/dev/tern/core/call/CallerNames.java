@@ -49,6 +49,11 @@ public final class CallerNames {
     return caller.startsWith(SENDING_BY) || caller.startsWith(BACKLOG_OF);
   }
 
+  /** Whether it stands for all players, or for all sending actors. */
+  public static boolean isGroup(String caller) {
+    return caller.equals(PLAYERS) || caller.equals(LETTERS);
+  }
+
   public static boolean isLetters(String caller) {
     return caller.startsWith(LETTERS_OF);
   }

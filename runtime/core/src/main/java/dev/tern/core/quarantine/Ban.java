@@ -39,8 +39,16 @@ public record Ban(
   }
 
   /** Whether it names many callers on many actors, which one player could bring about. */
-  boolean isWide() {
+  private boolean isWide() {
     return key == null && !CallerNames.isOne(caller);
+  }
+
+  /**
+   * Whether it only paces calls. Others' stops close nothing to a caller, since a few players could
+   * bring those about.
+   */
+  boolean paces() {
+    return isWide() || CallerNames.isGroup(caller);
   }
 
   /** One that guards a node against its end stays, unless it is wide. */

@@ -99,7 +99,7 @@ public final class Quarantine implements Bans {
       return banned;
     }
     Ban ban = covering(caller, actor, attempt.call().method());
-    if (ban == null || ban.isWide()) {
+    if (ban == null || ban.paces()) {
       return ban != null && resting() ? StopCause.REFUSAL : null;
     }
     return refusal(ban);

@@ -16,7 +16,7 @@ final class StopReportLog {
   /** So many offences ban a caller: everywhere if it is one, and on one actor if it is many. */
   static final int OFFENCES = 3;
 
-  /** So many different callers close a method of one actor to their group. */
+  /** So many different callers slow their group's calls of a method of one actor. */
   private static final int CALLERS_OF_ACTOR = 5;
 
   /** So many different actors, and as many callers, slow a group's calls of a whole type. */
@@ -62,8 +62,11 @@ final class StopReportLog {
       banIf(ban(latest, caller, key), StopReport::id, OFFENCES);
       banIf(ofType, StopReport::actor, ACTORS_OF_TYPE);
     } else {
-      banIf(ban(latest, caller, null), StopReport::id, OFFENCES);
-      banIf(ban(latest, group, key), StopReport::caller, CALLERS_OF_ACTOR);
+      Ban ofActor = ban(latest, group, key);
+      banIf(ofActor, StopReport::caller, CALLERS_OF_ACTOR);
+      // Where so many are stopped, the fault may well lie in the actor's state.
+      boolean actorIsSuspect = ofActor.paces() && bans.containsKey(ofActor.undated());
+      banIf(ban(latest, caller, actorIsSuspect ? key : null), StopReport::id, OFFENCES);
       if (count(ofType, StopReport::caller) >= ACTORS_OF_TYPE) {
         banIf(ofType, StopReport::actor, ACTORS_OF_TYPE);
       }

@@ -14,8 +14,8 @@ public interface Bans {
   boolean active();
 
   /**
-   * Null if a new call may run. A wide ban closes nothing, unless leaks have ended nodes: it only
-   * makes calls leave the loop to others after each stop.
+   * Null if a new call may run. A ban on a group closes nothing, unless leaks have ended nodes: it
+   * only makes calls leave the loop to others after each stop.
    */
   @Nullable Answer objection(CallAttempt attempt);
 

@@ -115,13 +115,34 @@ final class QuarantineTest extends Casino {
   }
 
   @Test
-  void manyPlayersCloseAMethodOfOneActorOnly() {
-    IntStream.range(0, 8).forEach(i -> call(connect(home, "p" + i), move("t", true)));
+  void manyPlayersSlowAMethodOfOneActorAndDoNotCloseIt() {
+    IntStream.range(0, 5).forEach(i -> call(connect(home, "p" + i), move("t", true)));
+    assertThat(call(honest, move("t", false))).isInstanceOf(Answer.Confirmed.class);
 
-    assertThat(stops()).isEqualTo(5);
+    List<SimClient> crowd = IntStream.range(0, 100).mapToObj(i -> connect(home, "q" + i)).toList();
+    crowd.forEach(it -> it.caller().call(move("t", true), _ -> {}));
+    world.runForMs(1000);
+    assertThat(stops()).as("ten a second").isBetween(6, 5 + 11);
+  }
+
+  @Test
+  void whoeverGoesOnBeingStoppedThereIsBannedOnlyThere() {
+    IntStream.range(0, 5).forEach(i -> call(connect(home, "p" + i), move("t", true)));
+    IntStream.range(0, 6).forEach(_ -> call(rogue, move("t", true)));
+
+    assertThat(stops()).isEqualTo(5 + 3);
+    assertQuarantined(call(rogue, move("t", false)));
+    assertThat(call(rogue, move("u", false))).isInstanceOf(Answer.Confirmed.class);
+  }
+
+  @Test
+  void aPaceHidesNoBanForARunThatCostANode() {
+    IntStream.range(0, 30).forEach(i -> call(connect(home, "p" + i), move("t" + i, true)));
+    ActorId table = ActorId.of(TableType.INSTANCE.id(), "t");
+    home.nodes().getFirst().quarantine().condemnHere(table, TableType.MOVE.id());
+    world.runForMs(3000);
+
     assertQuarantined(call(honest, move("t", false)));
-    assertThat(moves("t")).isZero();
-    assertThat(call(honest, move("u", false))).isInstanceOf(Answer.Confirmed.class);
   }
 
   @Test
