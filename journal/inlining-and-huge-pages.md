@@ -54,7 +54,7 @@ Each cell has the µs a call, the JIT's part of them, and the windows missed of 
 | --- | --- |
 | A message of reads passes the store's loop twice, and wakes a reader. That happens about 100 times a second on each node. | about 2%, by estimate |
 | A replica's tick parses the snapshot's members and counts their regions anew. | about 0.5% |
-| A delete asks RocksDB's filters, until `KeyFamilyIndex` covers its family. | 0.9% |
+| A delete asks RocksDB's filters, until an index covers its family. It [now asks at its fold](cost-of-a-beat.md). | 0.9% |
 
 Together these are far from the quarter that is missing.
 

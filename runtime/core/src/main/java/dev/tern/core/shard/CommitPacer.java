@@ -7,7 +7,8 @@ package dev.tern.core.shard;
  * The clocks only save work: no answer depends on them.
  *
  * <p>A round costs the same whatever it carries, so the beat is long while calls have time to spare
- * and waiting gathers more of them. journal/commit-path.md has the figures.
+ * and waiting gathers more of them. journal/commit-path.md and journal/cost-of-a-beat.md have the
+ * figures.
  */
 final class CommitPacer {
   private static final long LONGEST_BEAT_NANOS = 50_000_000;
