@@ -241,11 +241,21 @@ class TransportTest {
       client.endpoint.scheduleMs(1, () -> flushed.complete(null));
       flushed.join();
     }
-    sent.complete(null);
+    // The socket has room again before Netty knows of it.
+    client.endpoint.execute(
+        () -> {
+          sent.complete(null);
+          while (server.heard.isEmpty()) {
+            workForUs(1000);
+          }
+          workForUs(200_000);
+          client.endpoint.peer(server.endpoint.address()).send(new Note("last"));
+        });
 
     for (String text : texts) {
       assertThat(server.next()).isEqualTo(text);
     }
+    assertThat(server.next()).isEqualTo("last");
   }
 
   @Test
