@@ -31,4 +31,19 @@ It is fed if the standby fails, or answers half as fast as the spare has at its 
 
 ## What it gave
 
-RESULTS
+Three regions of one node shared four cores with the generator, on a busy machine. Each sent 15,000 updates a second of ten times the lobby's size, so the bytes were the lobby's at full size and the work a tenth.
+The home was cut off for 24 s, and then its syncs took 100 ms. Each row is one run, and adds to the one above.
+
+| | the home's gate opened after | refused in the worst 5 s | MB/s to spares, until then |
+| --- | --- | --- | --- |
+| before | 9 s | not recorded | 13 to 52 |
+| no spare for a prompt standby, and [a window for results that leaves out the far gate](results-ahead.md#a-window-that-times-only-the-store) | 9 s | 11% | 7 to 42 |
+| pruned spans, and [a throttle that forgives a cut](full-size-drain.md#the-throttle-after-a-cut) | 3 s | none | 27 to 58 |
+
+The rule for spares as it now stands came later. In [the drain that counts bytes](results-written-once.md#what-it-gave) all of these together gave 358 bytes to disk an update, where it was 392 to 505, and the gate opened within 2 s.
+**The aim of 250 is missed.** Hosts committed 69 bytes an update, standbys were sent 104 and spares 25, and folds wrote 81. The rest of the catching up is journals that far regions queued in the cut, which are still alive.
+The first verdicts came after 8 to 12 s on those cores, since [they wait for a rebase](full-size-drain.md#what-a-drain-waits-for-with-standbys) of all that is queued.
+
+## How it was tested
+
+`StandbyRowsTest` gives real tables 8,000 pruned entries with fences and with stale, early and repeated batches, and compares the rows. Seeds seldom have enough log to prune, so a build that prunes whatever is 50 ms behind ran SEEDS seeds with standbys, and `./tern promises destroyed spared` on real nodes. Nothing broke.

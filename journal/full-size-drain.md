@@ -38,3 +38,20 @@ In that drain the thread had work 40% of the time. Counters in three runs showed
 2. The probe of a push that the cut had lost waited at that gate too, and only then was the next push built. It now goes at once. Pushes were then built 1 s after the heal, where it had been 4, but still waited at the gate.
 3. The first rebase followed, for 1 to 8 s as the cores allowed. So the first verdicts came 5 to 13 s after the heal.
 4. A far region's window for results was full a third of the time. It widens by the round trip, which includes that region's gate.
+
+## The throttle after a cut
+
+A backlog had 2.5 s of grace after a heal. From then on its region accepted four updates for five that were resolved. But verdicts come in bursts, seconds apart, so a drain that was well ahead refused up to a tenth.
+Now the age that a backlog has at the heal is forgiven, and that runs out at a fifth of the speed of time, which is about what throttling would achieve. Only a backlog that is older than that is throttled.
+
+A refusal that is like the last in its run takes two bytes, where it took eighty.
+
+## One disk cannot hold it
+
+On 32 quiet cores with one disk, which took 350 to 490 MB/s, both `lobby-drain.toml` and the half-length `lobby.toml` at 0.5 were bound by that disk. Commits took 4 to 10 s, and neither drained in time.
+An update's journal and its result are 90 bytes, and six replicas log them. At 750,000 a second that alone is 400 MB/s. Six saves of the state, three times a second, add 108 MB/s at any rate.
+
+## Updates that were counted as lost
+
+[The first run at full size](where-time-goes.md) seemed to reject 400,000 tentative updates as lost, on starved hosts. None was. On each host, in nearly every 10 s outside a fault, that counter rose by exactly the refusals for overload.
+A refused update leaves a gap in its client's numbers, which the copy later recorded as lost. No generator had a rejection after a tentative answer. The report's 0.23% were the 107,433 that had no verdict in time.

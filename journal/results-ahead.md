@@ -59,3 +59,10 @@ With standbys, the lobby at 0.5 confirmed in 2.0 s at p99 with no fault, where 1
 The first four rows were crude switches on `c06151e8`. A probe and its answer each waited at a standby's gate, so a wide link counted as thin a quarter of the time. And the sequencer waited for far results 87% of the time.
 Now a push is timed from when it leaves the gate, and the answer passes none. Results go ahead only for updates that are 2 s old, or while the home's window is full.
 In that one run, Singapore still had a window with 98.0% in time, where 99% is needed.
+
+## A window that times only the store
+
+In a drain, far regions' windows for results were full three quarters of the time. Each widens only while its round trip does not grow, and that included the far region's wait for its own standby, which was the slow home.
+So a copy whose acknowledgement must wait at its gate first says that the page is written, which opens the window and secures nothing. The windows were then full 10 to 60% of the time, in one run on starved cores.
+
+A region that was once late with a page had its results logged at home for 10 s, which on a slow home held the drain to a third. That now begins at 1 s, and doubles if it happens again. This was not measured alone.

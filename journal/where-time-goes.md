@@ -44,7 +44,7 @@ The shares are over each whole phase, and for loading and reading back over its 
 4. **Virginia's disks filled.** It held the standbys of both frankfurt and oregon, and frankfurt held none. From 270 s its guests' merges and snapshots took the last room, and its own replicas failed with them. One node stopped answering.
 5. **The generators lagged,** which the bench blames for 29% of late calls. The run is void for that in one window. Use two for each region.
 
-400,000 tentative updates of the lobby, 0.23% of all, were rejected as lost. They were those of starved hosts, most of them outside any fault.
+We first read that 400,000 tentative updates were rejected as lost. [That was a miscount.](full-size-drain.md#updates-that-were-counted-as-lost)
 
 ## What the CPU does
 

@@ -26,6 +26,9 @@ final class RunCodec {
   /** The next of a pool, which is another socket's. */
   private static final int FOLLOWS_IN_POOL = 3;
 
+  /** A reply with the same refusal as the last that had one. */
+  private static final int REFUSED_ALIKE = 4;
+
   /** More than any run has. Three bytes make a reply, which takes a hundred once it is read. */
   private static final int MOST_REPLIES = 16 * Run.MOST_CALLS;
 
@@ -171,10 +174,14 @@ final class RunCodec {
   static void writeReplies(List<Reply> replies, Output out) {
     out.writeVarLong(replies.size());
     Reply last = null;
+    Answer refusal = null;
     for (Reply reply : replies) {
       if (last != null && resultIfItFollows(reply, last) instanceof byte[] result) {
         out.writeByte(FOLLOWS).writeVarLong(reply.ticket() - last.ticket()).writeBytes(result);
+      } else if (last != null && reply.issuedAtS() == 0 && reply.answer().equals(refusal)) {
+        out.writeByte(REFUSED_ALIKE).writeVarLong(reply.ticket() - last.ticket());
       } else {
+        refusal = reply.answer() instanceof Answer.Refused it ? it : refusal;
         AnswerCodec.writeForCaller(
             reply.answer(), out.writeByte(WHOLE).writeVarLong(reply.ticket()));
         out.writeVarLong(reply.issuedAtS());
@@ -203,10 +210,14 @@ final class RunCodec {
     }
     List<Reply> replies = new ArrayList<>(count);
     Reply last = null;
+    Answer refusal = null;
     while (replies.size() < count) {
       int form = in.readByte();
       if (form == WHOLE) {
         last = new Reply(in.readVarLong(), AnswerCodec.read(in), in.readVarLong());
+        refusal = last.answer() instanceof Answer.Refused it ? it : refusal;
+      } else if (form == REFUSED_ALIKE && last != null && refusal != null) {
+        last = new Reply(last.ticket() + in.readVarLong(), refusal, 0);
       } else if (form == FOLLOWS && last != null && last.answer() instanceof Answer.Tentative it) {
         long ticket = last.ticket() + in.readVarLong();
         Answer answer =

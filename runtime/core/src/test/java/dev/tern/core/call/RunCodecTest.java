@@ -88,6 +88,18 @@ final class RunCodecTest {
   }
 
   @Test
+  void aRefusalLikeTheLastTakesTwoBytes() {
+    List<Reply> replies = new ArrayList<>();
+    for (int i = 0; i <= 100; i++) {
+      replies.add(new Reply(i, new Answer.Refused(Answer.Cause.OVERLOADED, "slow down"), 0));
+    }
+
+    assertArrivesWhole(new Replies(replies));
+    assertThat(bytesOf(new Replies(replies)))
+        .hasSize(bytesOf(new Replies(replies.subList(0, 1))).length + 200);
+  }
+
+  @Test
   void endlessRepliesAreMalformed() {
     Reply reply = new Reply(1, CallDates.TOO_OLD, 0);
     Input in = new Input(bytesOf(new Replies(Collections.nCopies(5000, reply))));
