@@ -76,7 +76,8 @@ The proof above says that nobody can tell the two runs apart. It does not say th
 
 A witness that is new to a shard lacks the batches in flight, so the next two or three commits wait as before. A host therefore keeps its witness until another is a quarter and 0.5 ms quicker (`WitnessSpeeds`).
 
-Each committed byte is sent once more, and a witness holds it for up to 0.3 s. The messages are as many as before. After a cold start each shard takes one more log entry, and a question to each witness.
+Each committed byte is sent once more, and a witness holds it for up to 0.3 s. The messages are as many as before. After a cold start each shard is fenced twice, and each host asks each witness.
+At first each shard asked by itself, ten times a second. One seed of 700 then buried a link to a silent witness for a minute.
 
 **What it narrows.** A witness that is silent for those seconds, and answers later, used to stop the region then. Of batches that it only holds it now says nothing, since an epoch has begun without them.
 So the last milliseconds of a host that died as two disks went back are missed if that witness was out of reach, as the promises already say.

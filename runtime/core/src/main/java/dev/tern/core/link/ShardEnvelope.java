@@ -102,12 +102,11 @@ public record ShardEnvelope(int from, int to, int shard, CommitStamp postmark, S
           out.writeByte(63)
               .writeLong(it.ticket())
               .writeVarLong(it.witness())
-              .writeVarLong(it.shard());
+              .writeList(it.shards(), (shard, to) -> to.writeVarLong(shard));
       case ShardMessage.Batches it ->
           out.writeByte(64)
               .writeLong(it.ticket())
               .writeVarLong(it.witness())
-              .writeBytes(it.needs())
               .writeBytes(it.batches());
       case Release it -> {
         it.id().write(begin(47, it, out));
@@ -289,9 +288,10 @@ public record ShardEnvelope(int from, int to, int shard, CommitStamp postmark, S
           new ShardMessage.HoldMarks(
               in.readVarLong(), in.readBytes(), in.readBytes(), in.readBytes());
       case 62 -> new ShardMessage.MarksHeld(in.readVarLong(), in.readBoolean());
-      case 63 -> new ShardMessage.AskBatches(in.readLong(), in.readVarInt(), in.readVarInt());
-      case 64 ->
-          new ShardMessage.Batches(in.readLong(), in.readVarInt(), in.readBytes(), in.readBytes());
+      case 63 ->
+          new ShardMessage.AskBatches(
+              in.readLong(), in.readVarInt(), in.readList(Input::readVarInt));
+      case 64 -> new ShardMessage.Batches(in.readLong(), in.readVarInt(), in.readBytes());
       case 47 ->
           new Release(
               ActorId.read(in),

@@ -99,14 +99,18 @@ public sealed interface ShardMessage {
   record MarksHeld(long ticket, boolean all) implements AboutMarks {}
 
   /**
-   * Asks a witness, after a cold start, for the batches that it holds of a shard.
+   * Asks a witness, after a cold start, for the batches that it holds of some shards.
    *
    * @param witness the sender's number for the receiver
    */
-  record AskBatches(long ticket, int witness, int shard) implements AboutMarks {}
+  record AskBatches(long ticket, int witness, List<Integer> shards) implements AboutMarks {}
 
-  /** The answer to {@link AskBatches}. */
-  record Batches(long ticket, int witness, byte[] needs, byte[] batches) implements AboutMarks {}
+  /**
+   * The answer to {@link AskBatches}.
+   *
+   * @param batches for each shard that has any, the vector of the last, and then a list of them
+   */
+  record Batches(long ticket, int witness, byte[] batches) implements AboutMarks {}
 
   /** Stops of letters, from one region's keeper of bans to another's. Not acknowledged. */
   record Offences(byte[] packed) implements ShardMessage {}

@@ -15,8 +15,8 @@ import java.util.function.Predicate;
  * store has had it, so that its loss would show by its mark, or that a later epoch has begun.
  */
 final class HeldBatches {
-  /** With one more commit, all of a shard's must fit a message. */
-  private static final int MOST_BYTES_A_SHARD = 2 << 20;
+  /** All must fit a message. */
+  private static final int MOST_BYTES = Limits.MESSAGE_BYTES / 4;
 
   private static final int OVERHEAD_BYTES = 128;
 
@@ -24,11 +24,11 @@ final class HeldBatches {
   private static final class OfShard {
     final ArrayDeque<LateBatch> batches = new ArrayDeque<>(2);
     byte[] needs = {};
-    long bytes;
   }
 
   private final ByteBudget budget;
   private final List<OfShard> shards = new ArrayList<>(Limits.SHARDS);
+  private long heldBytes;
 
   HeldBatches(ByteBudget budget) {
     this.budget = budget;
@@ -46,12 +46,12 @@ final class HeldBatches {
   boolean hold(LateBatch batch, byte[] needs, CommitMark remembered) {
     OfShard held = shards.get(batch.shard());
     CommitMark latest = held.batches.peekLast() instanceof LateBatch it ? it.mark() : remembered;
-    if (!batch.mark().isAfter(latest) || budget.exceeded() || held.bytes > MOST_BYTES_A_SHARD) {
+    if (!batch.mark().isAfter(latest) || budget.exceeded() || heldBytes > MOST_BYTES) {
       return false;
     }
     held.batches.add(batch);
     held.needs = needs;
-    count(held, batch, 1);
+    count(batch, 1);
     CommitMark reached = remembered;
     for (LateBatch next : held.batches) {
       if (!reached.covers(next.previousMark())) {
@@ -75,21 +75,24 @@ final class HeldBatches {
   private void release(int shard, Predicate<LateBatch> done) {
     OfShard held = shards.get(shard);
     while (held.batches.peek() instanceof LateBatch oldest && done.test(oldest)) {
-      count(held, held.batches.remove(), -1);
+      count(held.batches.remove(), -1);
     }
   }
 
-  private void count(OfShard held, LateBatch batch, int sign) {
+  private void count(LateBatch batch, int sign) {
     long bytes = sign * (long) (OVERHEAD_BYTES + batch.writes().length);
-    held.bytes += bytes;
+    heldBytes += bytes;
     budget.take(bytes);
   }
 
   ShardMessage.Batches answer(ShardMessage.AskBatches question) {
-    OfShard held = shards.get(StoredMarkRounds.checkShard(question.shard()));
     Output out = new Output();
-    held.batches.forEach(it -> it.write(out));
-    return new ShardMessage.Batches(
-        question.ticket(), question.witness(), held.needs, out.toBytes());
+    for (int shard : question.shards()) {
+      OfShard held = shards.get(StoredMarkRounds.checkShard(shard));
+      if (!held.batches.isEmpty()) {
+        out.writeBytes(held.needs).writeList(List.copyOf(held.batches), LateBatch::write);
+      }
+    }
+    return new ShardMessage.Batches(question.ticket(), question.witness(), out.toBytes());
   }
 }

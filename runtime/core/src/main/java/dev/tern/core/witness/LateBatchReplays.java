@@ -15,6 +15,7 @@ import dev.tern.core.store.Store;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -29,6 +30,7 @@ import java.util.function.Consumer;
  * late. The store takes none after the fence.
  */
 final class LateBatchReplays {
+  private static final int GATHER_MS = 1;
   private static final int ASK_AGAIN_MS = 100;
 
   /**
@@ -41,7 +43,10 @@ final class LateBatchReplays {
   private final Store store;
   private final CommitMarkGossip exchange;
   private final HeldBatches own;
-  private final Map<Long, Replay> asking = new HashMap<>();
+  private final Map<Long, Inquiry> asking = new HashMap<>();
+
+  /** By the group whose witnesses they will ask. */
+  private final Map<Integer, Inquiry> gathering = new HashMap<>();
 
   LateBatchReplays(Loop loop, Store store, CommitMarkGossip exchange, HeldBatches own) {
     this.loop = loop;
@@ -51,29 +56,95 @@ final class LateBatchReplays {
   }
 
   void fence(int shard, long assignment, Consumer<Result<Store.Fence>> done) {
-    store.fenceUnlessEnded(shard, assignment, end -> new Replay(end, assignment, done).ask(), done);
+    store.fenceUnlessEnded(
+        shard,
+        assignment,
+        end ->
+            gathering
+                .computeIfAbsent(Store.groupOf(shard, store.groups()), Inquiry::new)
+                .replays
+                .put(shard, new Replay(end, assignment, done)),
+        done);
   }
 
   void heard(ShardMessage.Batches answer) {
-    if (asking.get(answer.ticket()) instanceof Replay replay
-        && answer.witness() < replay.asked.size()) {
-      replay.take(answer);
-      replay.answered.add(replay.asked.get(answer.witness()));
-      if (replay.silent().isEmpty()) {
-        replay.finishAsking();
+    if (asking.get(answer.ticket()) instanceof Inquiry inquiry
+        && answer.witness() < inquiry.asked.size()) {
+      inquiry.take(answer);
+      inquiry.answered.add(inquiry.asked.get(answer.witness()));
+      if (inquiry.silent().isEmpty()) {
+        inquiry.finish();
       }
     }
   }
 
-  /** It asks the witnesses, reads the store's last mark, applies what follows that, and fences. */
-  private final class Replay {
+  /** One question to each witness, for all the shards that a moment has found ended. */
+  private final class Inquiry {
     final long ticket = exchange.nextRun();
     final long beganMs = loop.millis();
+    final int group;
+    final Map<Integer, Replay> replays = new LinkedHashMap<>();
+    final List<LocalWitness> asked = new ArrayList<>();
+    final Set<LocalWitness> answered = new HashSet<>();
+
+    Inquiry(int group) {
+      this.group = group;
+      asking.put(ticket, this);
+      loop.scheduleMs(
+          GATHER_MS,
+          () -> {
+            gathering.remove(group);
+            ask();
+          });
+    }
+
+    List<LocalWitness> silent() {
+      return exchange.neighbours(group).stream().filter(it -> !answered.contains(it)).toList();
+    }
+
+    void ask() {
+      if (!asking.containsKey(ticket)) {
+        return;
+      }
+      List<LocalWitness> silent = silent();
+      if (silent.isEmpty() || loop.millis() - beganMs >= PATIENCE_MS) {
+        finish();
+        return;
+      }
+      for (LocalWitness witness : silent) {
+        exchange.send(witness, question());
+        asked.add(witness);
+      }
+      loop.scheduleMs(ASK_AGAIN_MS, this::ask);
+    }
+
+    ShardMessage.AskBatches question() {
+      return new ShardMessage.AskBatches(ticket, asked.size(), List.copyOf(replays.keySet()));
+    }
+
+    void take(ShardMessage.Batches answer) {
+      for (Input in = new Input(answer.batches()); in.remaining() > 0; ) {
+        LogVector needs = LogVector.read(in.readSlice());
+        for (LateBatch batch : in.readList(LateBatch::read)) {
+          if (replays.get(batch.shard()) instanceof Replay replay) {
+            replay.take(batch, needs);
+          }
+        }
+      }
+    }
+
+    void finish() {
+      asking.remove(ticket);
+      take(own.answer(question()));
+      replays.values().forEach(Replay::start);
+    }
+  }
+
+  /** It reads the store's last mark of one shard, applies what follows that, and fences. */
+  private final class Replay {
     final Store.Mark end;
     final long assignment;
     final Consumer<Result<Store.Fence>> done;
-    final List<LocalWitness> asked = new ArrayList<>();
-    final Set<LocalWitness> answered = new HashSet<>();
 
     /** By the mark that each follows. */
     final Map<CommitMark, LateBatch> batches = new HashMap<>();
@@ -84,44 +155,16 @@ final class LateBatchReplays {
       this.end = end;
       this.assignment = assignment;
       this.done = done;
-      asking.put(ticket, this);
     }
 
-    List<LocalWitness> silent() {
-      return exchange.neighbours(Store.groupOf(end.shard(), store.groups())).stream()
-          .filter(it -> !answered.contains(it))
-          .toList();
-    }
-
-    void ask() {
-      if (!asking.containsKey(ticket)) {
-        return;
-      }
-      List<LocalWitness> silent = silent();
-      if (silent.isEmpty() || loop.millis() - beganMs >= PATIENCE_MS) {
-        finishAsking();
-        return;
-      }
-      for (LocalWitness witness : silent) {
-        exchange.send(witness, new ShardMessage.AskBatches(ticket, asked.size(), end.shard()));
-        asked.add(witness);
-      }
-      loop.scheduleMs(ASK_AGAIN_MS, this::ask);
-    }
-
-    void take(ShardMessage.Batches answer) {
-      for (Input in = new Input(answer.batches()); in.remaining() > 0; ) {
-        LateBatch batch = LateBatch.read(in);
-        if (batch.mark().epoch() == end.epoch()) {
-          batches.put(batch.previousMark(), batch);
-          needs = needs.merge(LogVector.read(new Input(answer.needs())));
-        }
+    void take(LateBatch batch, LogVector ofCommit) {
+      if (batch.mark().epoch() == end.epoch()) {
+        batches.put(batch.previousMark(), batch);
+        needs = needs.merge(ofCommit);
       }
     }
 
-    void finishAsking() {
-      asking.remove(ticket);
-      take(own.answer(new ShardMessage.AskBatches(ticket, 0, end.shard())));
+    void start() {
       if (batches.isEmpty()) {
         store.fence(end.shard(), assignment, done);
         return;

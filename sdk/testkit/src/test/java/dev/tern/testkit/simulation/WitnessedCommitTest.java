@@ -307,6 +307,18 @@ final class WitnessedCommitTest {
   }
 
   @Test
+  void afterAColdStartAHostAsksForItsShardsTogether() {
+    Region it = new Region(5);
+    List<String> messages = new ArrayList<>();
+    it.world.traceTo(messages::add);
+
+    it.only.store().coldStart();
+
+    assertThat(it.log()).containsExactly(1L);
+    assertThat(messages).filteredOn(line -> line.contains("AskBatches")).hasSizeBetween(1, 200);
+  }
+
+  @Test
   void aCommitWaitsForNoWitnessThatHasBeenDropped() {
     Region it = new Region(5);
     it.putStoreOn(it.others().subList(0, 3));
