@@ -157,7 +157,7 @@ public record ShardEnvelope(int from, int to, int shard, CommitStamp postmark, S
               .writeBytes(it.batch());
       case Cached it -> {
         begin(11, it, out).writeVarLong(it.subscription()).writeVarLong(it.version());
-        out.writeVarLong(it.position()).writeBoolean(it.following()).writeBoolean(it.idle());
+        out.writeVarLong(it.position()).writeBoolean(it.following()).writeBoolean(it.watched());
       }
       case Push it -> {
         it.sequencer().write(begin(12, it, out));
@@ -194,7 +194,7 @@ public record ShardEnvelope(int from, int to, int shard, CommitStamp postmark, S
               .writeVarLong(it.ticket())
               .writeBytes(it.page());
       case ResultsStored it ->
-          begin(72, it, out).writeVarLong(it.ticket()).writeBoolean(it.declined());
+          begin(72, it, out).writeVarLong(it.ticket()).writeByte(it.fate().ordinal());
       case LinkProbe it -> writeMark(it.mark(), out.writeByte(73).writeVarLong(it.link()));
       case LinkEcho it ->
           writeMark(it.mark(), out.writeByte(74).writeVarLong(it.link()))
@@ -326,7 +326,9 @@ public record ShardEnvelope(int from, int to, int shard, CommitStamp postmark, S
               in.readEnum(Received.Fate.values()),
               in.readVarLong());
       case 71 -> new Results(ActorId.read(in), in.readVarInt(), in.readVarLong(), in.readBytes());
-      case 72 -> new ResultsStored(ActorId.read(in), in.readVarLong(), in.readBoolean());
+      case 72 ->
+          new ResultsStored(
+              ActorId.read(in), in.readVarLong(), in.readEnum(ResultsStored.Fate.values()));
       case 73 -> new LinkProbe(in.readVarInt(), readMark(in));
       case 74 -> new LinkEcho(in.readVarInt(), readMark(in), in.readVarLong());
       case 75 -> new Piece(in.readLong(), in.readVarInt(), in.readBoolean(), in.readBytes());

@@ -196,7 +196,7 @@ public sealed interface ShardMessage {
    * Says what a copy has durably taken: a version, and its region's verdicts up to a position.
    *
    * @param following false to end the subscription
-   * @param idle whether the copy is at rest and unwatched, so that one push at a time will do
+   * @param watched unless the copy is, one push of news at a time will do
    */
   record Cached(
       ActorId actor,
@@ -204,7 +204,7 @@ public sealed interface ShardMessage {
       long version,
       long position,
       boolean following,
-      boolean idle)
+      boolean watched)
       implements ToSequencer {}
 
   /**
@@ -281,11 +281,22 @@ public sealed interface ShardMessage {
    */
   record Results(ActorId actor, int sender, long ticket, byte[] page) implements ToCopy {}
 
-  /**
-   * Says that some {@link Results} are durable until their updates have their verdicts, or else
-   * that they were declined.
-   */
-  record ResultsStored(ActorId actor, long ticket, boolean declined) implements ToSequencer {}
+  /** Says what has become of some {@link Results}. */
+  record ResultsStored(ActorId actor, long ticket, Fate fate) implements ToSequencer {
+    /** Ordinals are on the wire. */
+    public enum Fate {
+      /** They are durable until their updates have their verdicts, in a promotion too. */
+      SAFE,
+      DECLINED,
+      /** The store is done with them, and {@link #SAFE} waits for its standby. */
+      WRITTEN
+    }
+
+    @Override
+    public boolean restsOnNothing() {
+      return fate != Fate.SAFE;
+    }
+  }
 
   /**
    * Answers a {@link Submit} that was not taken, with how much of the region's journal has reached

@@ -4,6 +4,7 @@ import dev.tern.core.Check;
 import dev.tern.core.activation.Activation;
 import dev.tern.core.link.ShardMessage.Push;
 import dev.tern.core.link.ShardMessage.Results;
+import dev.tern.core.link.ShardMessage.ResultsStored;
 import dev.tern.core.shard.HostStats;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.WriteWindow;
@@ -34,8 +35,11 @@ final class UnsavedVerdicts {
 
   private static final int STORED_WITHIN_MS = 1000;
 
-  /** After a region has kept all the others waiting, its results are logged here for so long. */
-  private static final int DISTRUST_MS = 10_000;
+  /**
+   * After a region has kept all the others waiting, its results are logged here for a while. That
+   * doubles up to this, if it does so again as soon.
+   */
+  private static final int LONGEST_DISTRUST_MS = 10_000;
 
   /** A region that is leaving gives few verdicts ahead, so that they soon fit a handover. */
   private static final int MAX_OWED_BYTES_WHEN_LEAVING = 512 << 10;
@@ -45,6 +49,8 @@ final class UnsavedVerdicts {
     UNWRITTEN,
     LOGGED,
     SENT,
+    /** Its region's store has it, and that region's standby may not. */
+    WRITTEN_THERE,
     /** Its region did not say in time that it has stored it. */
     OVERDUE
   }
@@ -155,24 +161,29 @@ final class UnsavedVerdicts {
     }
   }
 
-  void stored(CopyProgress by, long ticket) {
-    if (sent.get(ticket) instanceof Page page && page.to == by) {
-      sent.remove(ticket);
+  void take(CopyProgress from, ResultsStored news) {
+    if (!(sent.get(news.ticket()) instanceof Page page) || page.to != from) {
+      return;
+    }
+    long nowMs = shard.host().loop().millis();
+    if (news.fate() == ResultsStored.Fate.DECLINED) {
+      distrust(from, nowMs);
+      giveUpOnLate();
+      return;
+    }
+    boolean advances =
+        page.standing == Standing.SENT
+            && from.ownStore.confirmed(page.verdicts.weightBytes(), nowMs);
+    page.standing = Standing.WRITTEN_THERE;
+    if (news.fate() == ResultsStored.Fate.SAFE) {
+      sent.remove(news.ticket());
       shard.host().stats().add(HostStats.Event.RESULTS_STORED_AHEAD, page.verdicts.count());
-      boolean opened =
-          by.ownStore.confirmed(page.verdicts.weightBytes(), shard.host().loop().millis());
       page.verdicts = Objects.requireNonNull(page.bare);
       page.standing = Standing.UNWRITTEN;
-      if (--page.among.unsecured == 0 || opened) {
-        advanced.run();
-      }
+      advances |= --page.among.unsecured == 0;
     }
-  }
-
-  void declined(CopyProgress by, long ticket) {
-    if (sent.get(ticket) instanceof Page page && page.to == by) {
-      distrust(by, shard.host().loop().millis());
-      giveUpOnLate();
+    if (advances) {
+      advanced.run();
     }
   }
 
@@ -316,7 +327,12 @@ final class UnsavedVerdicts {
 
   private static void distrust(CopyProgress region, long nowMs) {
     region.storesResults = false;
-    region.mayStoreResultsAtMs = nowMs + DISTRUST_MS;
+    if (nowMs >= region.mayStoreResultsAtMs) {
+      boolean again = region.mayStoreResultsAtMs > nowMs - LONGEST_DISTRUST_MS;
+      region.distrustMs =
+          again ? Math.min(2 * region.distrustMs, LONGEST_DISTRUST_MS) : STORED_WITHIN_MS;
+      region.mayStoreResultsAtMs = nowMs + region.distrustMs;
+    }
   }
 
   private void giveUpOnLate() {
@@ -329,7 +345,9 @@ final class UnsavedVerdicts {
       if (nowMs < page.to.mayStoreResultsAtMs) {
         VerdictPage bare = Objects.requireNonNull(page.bare);
         page.among.heldBytes += bare.weightBytes() - bare.heldBytes();
-        page.to.ownStore.givenUp(bare.weightBytes());
+        if (page.standing == Standing.SENT) {
+          page.to.ownStore.givenUp(bare.weightBytes());
+        }
         page.standing = Standing.OVERDUE;
         overdue.add(page);
         pages.remove();

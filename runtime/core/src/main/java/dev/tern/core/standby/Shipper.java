@@ -65,6 +65,7 @@ public final class Shipper {
   private final long endAtStart;
   private final ArrayDeque<Poll> polls = new ArrayDeque<>();
   private LogVector stored;
+  private long lateUntilMs = Long.MIN_VALUE;
   private long spareUntilMs = Long.MIN_VALUE;
   private boolean caughtUp;
   private boolean gated;
@@ -100,7 +101,8 @@ public final class Shipper {
                 shipped,
                 plan.successor() == plan.region() ? copy : feedOf(shipped, plan.successor()));
     this.spare =
-        new HolderFeed(loop, log, hold, this::keep, it -> counts(it, Role.SPARE), this::advanced);
+        new HolderFeed(
+            loop, log, hold, null, this::keep, it -> counts(it, Role.SPARE), this::advanced);
     this.endAtStart = log.end();
     this.lag = new LagGauge(loop);
     this.notices = new StoredNotices(loop, this::pump);
@@ -207,7 +209,7 @@ public final class Shipper {
     if (!caughtUp && !gated()) {
       return State.FILLING;
     }
-    return loop.millis() < spareUntilMs || !copy.hasCaughtUp() ? State.TO_SPARE : State.TO_STANDBY;
+    return loop.millis() < lateUntilMs || !copy.hasCaughtUp() ? State.TO_SPARE : State.TO_STANDBY;
   }
 
   /** Whether hosts wait for this term's holders. It begins once all groups have caught up. */
@@ -235,6 +237,19 @@ public final class Shipper {
             && held > 0
             && held < log.end()
             && log.read(held, 1) == null);
+  }
+
+  /**
+   * Not if the standby is only catching up, nor if both are slow alike. That is likely to come of a
+   * link or a disk which they share, and twice the bytes would make it worse.
+   */
+  private boolean spareWouldHelp() {
+    long nowMs = loop.millis();
+    long standbyMs = standby.answers().presentMs(nowMs);
+    return !spare.isAway()
+        && (standby.isAway()
+            || standbyMs > Math.max(LATE_MS / 2, 2 * spare.answers().slowestMs(nowMs))
+            || (spareHoldsMore() && standby.lagMs() > 2 * spare.lagMs()));
   }
 
   private boolean spareHoldsMore() {
@@ -265,7 +280,8 @@ public final class Shipper {
             && held >= endAtStart
             && standby.known();
     if (late && (standby.known() || gated())) {
-      spareUntilMs = loop.millis() + SPARE_LINGERS_MS;
+      lateUntilMs = loop.millis() + SPARE_LINGERS_MS;
+      spareUntilMs = spareWouldHelp() ? lateUntilMs : spareUntilMs;
     }
     if (plan.spare() != 0) {
       if (plan.hasSpare()

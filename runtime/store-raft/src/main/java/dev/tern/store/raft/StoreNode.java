@@ -21,6 +21,7 @@ import dev.tern.store.raft.node.ShippingService;
 import dev.tern.store.raft.node.StorePlatform;
 import dev.tern.store.raft.standby.GuestDesk;
 import dev.tern.store.raft.standby.StandbyAgent;
+import dev.tern.store.raft.wire.DiskShare;
 import dev.tern.store.raft.wire.StoreMessage;
 import dev.tern.store.raft.wire.StoreMessage.DirectoryPlan;
 import dev.tern.store.raft.wire.StoreMessage.Hosting;
@@ -36,6 +37,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -69,23 +71,24 @@ public final class StoreNode {
             folder, loop, network, settings, platform.workers()::chore, platform.database());
     Network stamped = new StampedNetwork(network, identity::store, identity::heardStranger);
     if (identity.store() != null) {
-      run(folder, stamped, settings);
+      run(folder, stamped);
       return;
     }
     identity.onAdopted(
         () -> {
           try {
-            run(folder, stamped, settings);
+            run(folder, stamped);
           } catch (IOException | IdentityMismatch e) {
             identity.mismatch().complete("cannot use " + folder + ": " + e);
           }
         });
   }
 
-  private void run(Path folder, Network network, StoreSettings settings) throws IOException {
+  private void run(Path folder, Network network) throws IOException {
     if (stopped) {
       return;
     }
+    StoreSettings settings = identity.settingsIn(Objects.requireNonNull(identity.store()));
     LocalReplicas holdings =
         new LocalReplicas(folder, loop, network, cutNumber, settings, platform, identity);
     ShippingService shipping = new ShippingService(loop, folder, holdings, platform.workers());
@@ -182,6 +185,13 @@ public final class StoreNode {
             now.service().giveWay();
           }
         });
+  }
+
+  /** Tells a guest store's planner what else is on this node's disk. */
+  public void shareDisk(DiskShare with) {
+    if (running instanceof Running now) {
+      now.steward().shareDisk(with);
+    }
   }
 
   /** The members of group 0 as far as this node knows, or none if it cannot tell yet. */
