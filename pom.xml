@@ -17,6 +17,7 @@
     <module>runtime/store-raft</module>
     <module>runtime/store-postgres</module>
     <module>sdk/testkit</module>
+    <module>sdk/parts</module>
     <module>runtime/recovery</module>
     <module>tools/simulator</module>
     <module>runtime/server</module>
@@ -76,6 +77,11 @@
       <dependency>
         <groupId>dev.tern</groupId>
         <artifactId>tern-testkit</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.tern</groupId>
+        <artifactId>tern-parts</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -8,7 +8,7 @@ export const RUNNER_MODULE = 'tests/runner';
 
 /** Their unit tests wait on no real clock, so busy cores only slow them. Any other module's may. */
 const VIRTUAL_TIME_MODULES = new Set([
-  'sdk/api', 'sdk/codegen', 'sdk/testkit', 'runtime/core', 'runtime/recovery', 'tools/simulator', 'examples/lanternfall',
+  'sdk/api', 'sdk/codegen', 'sdk/testkit', 'sdk/parts', 'runtime/core', 'runtime/recovery', 'tools/simulator', 'examples/lanternfall',
 ]);
 /** As on a node. With less inlining, the optimizing compiler has half the work, and it is half of a simulation's. */
 const LESS_INLINING = ['-XX:FreqInlineSize=120', '-XX:InlineSmallCode=1000', '-XX:MaxInlineLevel=9'];

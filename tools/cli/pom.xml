@@ -40,6 +40,10 @@
     </dependency>
     <dependency>
       <groupId>dev.tern</groupId>
+      <artifactId>tern-parts</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.tern</groupId>
       <artifactId>tern-codegen</artifactId>
       <scope>runtime</scope>
     </dependency>

@@ -63,7 +63,11 @@ record ActorModel(
   }
 
   ClassName type() {
-    return ClassName.get(actor().packageName(), actor().simpleName() + "Type");
+    return typeOf(actor());
+  }
+
+  static ClassName typeOf(ClassName actor) {
+    return ClassName.get(actor.packageName(), actor.simpleName() + "Type");
   }
 
   ClassName ref() {

@@ -1,9 +1,11 @@
 package dev.tern.codegen;
 
 import com.palantir.javapoet.AnnotationSpec;
+import com.palantir.javapoet.ClassName;
 import com.palantir.javapoet.JavaFile;
 import com.palantir.javapoet.TypeSpec;
 import dev.tern.api.Actor;
+import dev.tern.api.Hosts;
 import dev.tern.api.Interceptor;
 import dev.tern.api.Intercepts;
 import dev.tern.api.OnCreate;
@@ -16,6 +18,7 @@ import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.codec.Names;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -27,9 +30,11 @@ import javax.annotation.processing.RoundEnvironment;
 import javax.annotation.processing.SupportedAnnotationTypes;
 import javax.annotation.processing.SupportedOptions;
 import javax.lang.model.SourceVersion;
+import javax.lang.model.element.AnnotationValue;
 import javax.lang.model.element.Element;
 import javax.lang.model.element.Modifier;
 import javax.lang.model.element.TypeElement;
+import javax.lang.model.type.DeclaredType;
 import javax.lang.model.util.ElementFilter;
 
 /** Writes a type and a reference for each {@link Actor}, and registers actors and interceptors. */
@@ -65,6 +70,7 @@ public final class ActorProcessor extends AbstractProcessor {
       }
       ElementFilter.typesIn(round.getElementsAnnotatedWith(Intercepts.class))
           .forEach(this::register);
+      round.getElementsAnnotatedWith(Hosts.class).forEach(it -> host(it, it, new HashSet<>()));
       if (round.processingOver()) {
         actors.write(processingEnv);
         interceptors.write(processingEnv);
@@ -125,6 +131,35 @@ public final class ActorProcessor extends AbstractProcessor {
           .writeTo(processingEnv.getFiler());
     }
     actors.add(model.type().canonicalName());
+  }
+
+  /** Registers what an element's {@link Hosts} names, and what those name in turn. */
+  private void host(Element marked, Element where, Set<Element> met) {
+    for (TypeElement part : namedBy(marked)) {
+      if (part.getAnnotation(Actor.class) != null) {
+        actors.add(ActorModel.typeOf(ClassName.get(part)).canonicalName());
+      } else if (part.getAnnotation(Hosts.class) == null) {
+        report(
+            where,
+            part.getSimpleName() + " cannot be hosted",
+            "Name an actor, or a class that is marked @Hosts");
+      }
+      if (met.add(part)) {
+        host(part, where, met);
+      }
+    }
+  }
+
+  /** A class that is being compiled can be had only as a mirror. */
+  private List<TypeElement> namedBy(Element marked) {
+    return marked.getAnnotationMirrors().stream()
+        .filter(it -> it.getAnnotationType().toString().equals(Hosts.class.getName()))
+        .flatMap(it -> it.getElementValues().values().stream())
+        .flatMap(it -> ((List<?>) it.getValue()).stream())
+        .map(it -> ((AnnotationValue) it).getValue())
+        .filter(DeclaredType.class::isInstance)
+        .map(it -> (TypeElement) ((DeclaredType) it).asElement())
+        .toList();
   }
 
   private void register(TypeElement type) {

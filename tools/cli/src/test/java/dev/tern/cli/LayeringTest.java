@@ -40,7 +40,7 @@ class LayeringTest {
           List.of("client", "recovery", "store"),
           List.of("transport"),
           List.of("core"),
-          List.of("codegen"),
+          List.of("codegen", "parts"),
           List.of("api"));
 
   /** The one cycle that is meant: the API, and what its generated code calls. */
