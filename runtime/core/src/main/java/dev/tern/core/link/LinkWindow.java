@@ -9,11 +9,17 @@ package dev.tern.core.link;
 public final class LinkWindow {
   private static final int QUEUE_MS = 200;
 
-  /** A delay of less than this is taken for jitter, on a link that is far from full. */
+  /** A delay of less than this cannot be told from jitter. */
   private static final int JITTER_MS = 25;
 
-  /** The most by which one round trip multiplies or divides the window. */
-  private static final int MOST_GAIN = 4;
+  /** What leaves within so long is one burst, whose delay shows the rate of even an idle link. */
+  private static final int BURST_MS = 5;
+
+  /** A link of which nothing is known starts with so many times the least. */
+  private static final int FIRST_TIMES_LEAST = 8;
+
+  /** One stall must not shut the window. */
+  private static final double LEAST_GAIN = 0.25;
 
   private static final int MOST_BYTES = 16 << 20;
 
@@ -25,18 +31,21 @@ public final class LinkWindow {
    *
    * @param limitBytes 0 if its round trip says nothing of the link's rate
    */
-  public record Mark(long sentBytes, long flyingBytes, long limitBytes, long atMs) {}
+  public record Mark(
+      long sentBytes, long flyingBytes, long burstBytes, long limitBytes, long atMs) {}
 
   private final int leastBytes;
   private long limitBytes;
   private long neededAtMs = Long.MIN_VALUE / 2;
   private long sentBytes;
   private long arrivedBytes;
+  private long burstAtMs = Long.MIN_VALUE / 2;
+  private long burstBytes;
   private long roundTripMs = Long.MAX_VALUE;
 
   public LinkWindow(int leastBytes) {
     this.leastBytes = leastBytes;
-    this.limitBytes = (long) MOST_GAIN * leastBytes;
+    this.limitBytes = (long) FIRST_TIMES_LEAST * leastBytes;
   }
 
   public long limitBytes() {
@@ -53,17 +62,22 @@ public final class LinkWindow {
 
   public void sent(long bytes, long nowMs) {
     long halvings = Math.clamp((nowMs - neededAtMs) / HALF_LIFE_MS, 0, Long.SIZE - 1);
-    long firstBytes = (long) MOST_GAIN * leastBytes;
+    long firstBytes = (long) FIRST_TIMES_LEAST * leastBytes;
     limitBytes = Math.min(limitBytes, Math.max(firstBytes, limitBytes >> halvings));
+    if (nowMs - burstAtMs > BURST_MS) {
+      burstAtMs = nowMs;
+      burstBytes = 0;
+    }
+    burstBytes += bytes;
     sentBytes += bytes;
-    if (halvings > 0 || MOST_GAIN * flyingBytes() >= limitBytes) {
+    if (halvings > 0 || 4 * flyingBytes() >= limitBytes) {
       neededAtMs = nowMs;
     }
   }
 
   /** {@code timed} says that it leaves together with the last of what was sent. */
   public Mark mark(long nowMs, boolean timed) {
-    return new Mark(sentBytes, flyingBytes(), timed ? limitBytes : 0, nowMs);
+    return new Mark(sentBytes, flyingBytes(), burstBytes, timed ? limitBytes : 0, nowMs);
   }
 
   /** Says that all before a mark has left the link, by arriving or by being lost. */
@@ -81,13 +95,14 @@ public final class LinkWindow {
     // What delays even the narrowest window is a longer way, or others' traffic. To yield to that
     // would be to starve.
     roundTripMs = mark.limitBytes() == leastBytes ? tookMs : Math.min(roundTripMs, tookMs);
-    double gain =
-        tookMs - roundTripMs < JITTER_MS && mark.limitBytes() > leastBytes
-            ? MOST_GAIN
-            : Math.clamp((roundTripMs + QUEUE_MS) / (double) tookMs, 1.0 / MOST_GAIN, MOST_GAIN);
+    double aimMs = (double) roundTripMs + QUEUE_MS;
+    double gain = Math.max(aimMs / tookMs, LEAST_GAIN);
+    // The time of a burst's first message may be in the round trip itself.
+    double burstRate =
+        (mark.burstBytes() - 2.0 * leastBytes) / Math.max(JITTER_MS, tookMs - roundTripMs);
     double wantedBytes =
         gain >= 1
-            ? Math.max(limitBytes, gain * mark.flyingBytes())
+            ? Math.max(limitBytes, Math.max(gain * mark.flyingBytes(), burstRate * aimMs))
             : Math.min(limitBytes, gain * mark.limitBytes());
     limitBytes = Math.clamp((long) wantedBytes, leastBytes, MOST_BYTES);
   }

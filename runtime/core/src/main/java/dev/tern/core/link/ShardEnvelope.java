@@ -343,12 +343,15 @@ public record ShardEnvelope(int from, int to, int shard, CommitStamp postmark, S
   }
 
   private static Output writeMark(LinkWindow.Mark mark, Output out) {
-    out.writeVarLong(mark.sentBytes()).writeVarLong(mark.flyingBytes());
+    out.writeVarLong(mark.sentBytes())
+        .writeVarLong(mark.flyingBytes())
+        .writeVarLong(mark.burstBytes());
     return out.writeVarLong(mark.limitBytes()).writeLong(mark.atMs());
   }
 
   private static LinkWindow.Mark readMark(Input in) {
-    return new LinkWindow.Mark(in.readVarLong(), in.readVarLong(), in.readVarLong(), in.readLong());
+    return new LinkWindow.Mark(
+        in.readVarLong(), in.readVarLong(), in.readVarLong(), in.readVarLong(), in.readLong());
   }
 
   private static void writePage(byte[] page, Output out) {

@@ -48,7 +48,6 @@ public final class StandbyGate {
   private static final int OVERHEAD_BYTES = 128;
   private static final int POLL_AGAIN_MS = 20;
   private static final int SWEEP_MS = 500;
-  private static final int ANSWERED_WITHIN_MS = 1000;
 
   private record Held(
       LogVector needs, long sinceMs, int bytes, Runnable output, Runnable dropped) {}
@@ -86,8 +85,6 @@ public final class StandbyGate {
 
   private Runnable onWornOut = () -> {};
   private final ByteBudget held;
-  private long lastLeftAtMs;
-  private long lastWaitMs;
   private long dropped;
   private boolean sweeping;
   private int early;
@@ -161,11 +158,6 @@ public final class StandbyGate {
   /** How long the oldest output for another region has waited, or 0 if there is none. */
   public long waitedMs() {
     return leaving.peek() instanceof Held oldest ? loop.millis() - oldest.sinceMs() : 0;
-  }
-
-  /** As {@link #waitedMs}, or how long the last to leave had waited if it may yet be answered. */
-  public long recentWaitMs() {
-    return Math.max(waitedMs(), loop.millis() - lastLeftAtMs < ANSWERED_WITHIN_MS ? lastWaitMs : 0);
   }
 
   /** Whether the oldest output has waited longer than a standby takes that keeps up. */
@@ -350,10 +342,6 @@ public final class StandbyGate {
   private void release(ArrayDeque<Held> queue, Predicate<LogVector> met) {
     dropOld(queue);
     while (!queue.isEmpty() && met.test(queue.element().needs())) {
-      if (queue == leaving) {
-        lastLeftAtMs = loop.millis();
-        lastWaitMs = waitedMs();
-      }
       take(queue).output().run();
     }
   }

@@ -29,6 +29,14 @@ final class LinkWindowTest {
   }
 
   @Test
+  void sendsTheLargestStateOverAWideLinkInThreeRoundTrips() {
+    int bytesAMs = 312_500;
+    int ms = 3 * 250 + 50;
+
+    assertThat(busyShare(ms, bytesAMs, 250) * bytesAMs * ms).isGreaterThan(2.0 * (8 << 20));
+  }
+
+  @Test
   void followsALinkThatBecomesThin() {
     busyShare(3000, 12_500, 100);
     busyShare(20_000, 875, 100);
