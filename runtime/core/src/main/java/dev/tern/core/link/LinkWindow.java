@@ -1,5 +1,7 @@
 package dev.tern.core.link;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * How many bytes may be on their way over one link: what it delivers in a round trip and {@link
  * #QUEUE_MS} more. So the link is kept busy, and a heartbeat or a call waits no longer than that.
@@ -18,8 +20,11 @@ public final class LinkWindow {
   /** A link of which nothing is known starts with so many times the least. */
   private static final int FIRST_TIMES_LEAST = 8;
 
-  /** One stall must not shut the window. */
-  private static final double LEAST_GAIN = 0.25;
+  /**
+   * A stall of either loop delays what is on its way. A queue delays what follows too, or lasts so
+   * long.
+   */
+  private static final int STANDING_MS = 1000;
 
   private static final int MOST_BYTES = 16 << 20;
 
@@ -34,6 +39,9 @@ public final class LinkWindow {
   public record Mark(
       long sentBytes, long flyingBytes, long burstBytes, long limitBytes, long atMs) {}
 
+  /** About the worst of the marks that have been late without a break, and since when. */
+  private record Late(long flyingBytes, long tookMs, long sinceMs) {}
+
   private final int leastBytes;
   private long limitBytes;
   private long neededAtMs = Long.MIN_VALUE / 2;
@@ -42,6 +50,7 @@ public final class LinkWindow {
   private long burstAtMs = Long.MIN_VALUE / 2;
   private long burstBytes;
   private long roundTripMs = Long.MAX_VALUE;
+  private @Nullable Late late;
 
   public LinkWindow(int leastBytes) {
     this.leastBytes = leastBytes;
@@ -87,23 +96,43 @@ public final class LinkWindow {
     }
     arrivedBytes = mark.sentBytes();
     if (mark.limitBytes() > 0) {
-      resize(mark, Math.max(1, nowMs - mark.atMs()));
+      long tookMs = Math.max(1, nowMs - mark.atMs());
+      roundTripMs = Math.min(roundTripMs, tookMs);
+      double wantedBytes = tookMs <= aimMs() ? widen(mark, tookMs) : narrow(mark, tookMs, nowMs);
+      limitBytes = Math.clamp((long) wantedBytes, leastBytes, MOST_BYTES);
     }
   }
 
-  private void resize(Mark mark, long tookMs) {
-    // What delays even the narrowest window is a longer way, or others' traffic. To yield to that
-    // would be to starve.
-    roundTripMs = mark.limitBytes() == leastBytes ? tookMs : Math.min(roundTripMs, tookMs);
-    double aimMs = (double) roundTripMs + QUEUE_MS;
-    double gain = Math.max(aimMs / tookMs, LEAST_GAIN);
+  private double widen(Mark mark, long tookMs) {
+    late = null;
     // The time of a burst's first message may be in the round trip itself.
     double burstRate =
         (mark.burstBytes() - 2.0 * leastBytes) / Math.max(JITTER_MS, tookMs - roundTripMs);
-    double wantedBytes =
-        gain >= 1
-            ? Math.max(limitBytes, Math.max(gain * mark.flyingBytes(), burstRate * aimMs))
-            : Math.min(limitBytes, gain * mark.limitBytes());
-    limitBytes = Math.clamp((long) wantedBytes, leastBytes, MOST_BYTES);
+    double rate = Math.max(burstRate, (double) mark.flyingBytes() / tookMs);
+    return Math.max((double) limitBytes, rate * aimMs());
+  }
+
+  private double narrow(Mark mark, long tookMs, long nowMs) {
+    Late worst = late != null ? late : new Late(mark.flyingBytes(), tookMs, nowMs);
+    if (4 * tookMs > 5 * worst.tookMs()) {
+      worst = new Late(mark.flyingBytes(), tookMs, worst.sinceMs());
+    }
+    late = worst;
+    if (mark.atMs() < worst.sinceMs() && nowMs - worst.sinceMs() < STANDING_MS) {
+      return limitBytes;
+    }
+    // A delay that half the bytes do not shorten is of a longer way, a starved loop or others'
+    // traffic. To yield to that would be to starve.
+    boolean halved =
+        2 * mark.flyingBytes() <= worst.flyingBytes() || mark.limitBytes() == leastBytes;
+    if (halved && 4 * (tookMs - roundTripMs) > 3 * (worst.tookMs() - roundTripMs)) {
+      roundTripMs = tookMs;
+      return widen(mark, tookMs);
+    }
+    return Math.min((double) limitBytes, mark.limitBytes() * Math.max(0.5, aimMs() / tookMs));
+  }
+
+  private double aimMs() {
+    return (double) roundTripMs + QUEUE_MS;
   }
 }

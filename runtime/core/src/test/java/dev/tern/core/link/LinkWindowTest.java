@@ -48,9 +48,19 @@ final class LinkWindowTest {
   @Test
   void doesNotTakeALongerWayForAFullOne() {
     busyShare(3000, 12_500, 70);
-    busyShare(40_000, 12_500, 500);
 
-    assertThat(busyShare(10_000, 12_500, 500)).isGreaterThan(0.97);
+    assertThat(busyShare(8000, 12_500, 700)).isGreaterThan(0.3);
+    assertThat(busyShare(10_000, 12_500, 700)).isGreaterThan(0.97);
+  }
+
+  @Test
+  void norAStallForAQueue() {
+    busyShare(3000, 312_500, 100);
+    long limitBytes = window.limitBytes();
+    nowMs += 900;
+    busyShare(1, 312_500, 100);
+
+    assertThat(window.limitBytes()).isGreaterThanOrEqualTo(limitBytes);
   }
 
   private double busyShare(int forMs, int bytesAMs, int roundTripMs) {
