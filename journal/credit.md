@@ -1,5 +1,7 @@
 # Credit, receipt and the throttle
 
+Credit has since been replaced by [the room that a link is told](link-flow.md). The throttle stays.
+
 A sequencer granted each region 30 MiB, whatever it could hold. With 57 MiB of room, one dropped batch had the next two million updates dropped too, since each left a gap.
 And a copy knew of its batches only by their verdicts, so while the sequencer's store was slow it sent all of them again every few seconds.
 

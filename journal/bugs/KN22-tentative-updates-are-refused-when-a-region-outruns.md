@@ -1,6 +1,6 @@
 # KN22. Tentative updates are refused when a region outruns the sequencer, or its waiting copies fill their memory, or a view passes 8 MiB, even one that would shrink it
 
-**Open.**
+**Partly fixed.** A view that is too large takes updates of up to 1 KiB, until they have added 1 MiB. So it can be shrunk, and ordinary play goes on.
 
 **Found by** A reading of the project's own records.
 
@@ -8,8 +8,8 @@
 
 **Takes** overload; a long cut. **Evidence** real.
 
-**Left to try** None named.
+**Left to try** None. The other refusals bound what a host holds, and are in [the limits](../../docs/promises.md#limits). No flow control removes them.
 
 **Test** `LongBacklogTest`, `CopyMemoryTest` (assert it).
 
-**Test of what is left** `CopyMemoryTest#aCutOffRegionStillAcceptsASmallUpdateOfSuchAView` is expected to fail. It shows the view that is too large.
+**Test of the fix** `CopyMemoryTest#aCutOffRegionStillAcceptsASmallUpdateOfSuchAView`, and the case that follows it.

@@ -8,6 +8,6 @@
 
 **Takes** one fault; several. **Evidence** real.
 
-**Left to try** None known.
+**Left to try** None known. Both waits are for the view to run the backlog, so [flow control](../link-flow.md) changes neither. A successor could journal an update without running it, but its tentative answer would then have no result, which the API promises.
 
 **Test** `CostlyJournalTest#aSuccessorTakesUpdatesBeforeItHasRunItsJournal` is marked as expected to fail, and shows the refusal. The wait for the first verdict is a speed of real machines, and has no case.

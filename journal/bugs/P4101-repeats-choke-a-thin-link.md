@@ -21,6 +21,8 @@ On real processes the 29 MB were sent 2.0 times in one run, where it had been 4.
 
 **Cost** A batch that was really lost is repeated a round trip later.
 
-**Left** The copies share no budget, so a backlog that is sent once still fills a thin link, and calls over it wait.
+**Since** The copies share [one link](../link-flow.md), so calls and quiet actors pass a backlog, and no copy holds still while it asks.
 
-**Test** `ThinLinkTest#theBacklogsOfManyActorsAreNotRepeatedWhileTheyQueueForIt`.
+**Left** Standby shipping does not take turns on it. With standbys and links of 8 Mbit/s, 7 of 101 queries were refused during such a drain.
+
+**Test** `ThinLinkTest#theBacklogsOfManyActorsAreNotRepeatedWhileTheyQueueForIt` and `#callsAndAQuietActorsUpdatesPassThoseBacklogs`.

@@ -55,6 +55,7 @@ final class PushQueue extends LinkFlow {
 
   /** Takes a push that rests on the open batch. */
   void add(Push push, Kind kind) {
+    joinCleared();
     long added = ++serial;
     Queued next = new Queued(added, shard.host().loop().millis(), kind, push, false);
     if (queue.size() > 1 && queue.getLast().serial() > cleared() && isLong()) {
@@ -108,11 +109,7 @@ final class PushQueue extends LinkFlow {
     if (queue.isEmpty() || queue.getFirst().serial() > cleared()) {
       return 0;
     }
-    // Joined without end, a push whose verdicts go ahead might never get to its state.
-    int at = queue.getFirst().begun() ? 1 : 0;
-    while (at + 1 < queue.size() && queue.get(at + 1).serial() <= cleared()) {
-      queue.set(at, join(queue.get(at), queue.remove(at + 1)));
-    }
+    joinCleared();
     if (isHeld()) {
       return 0;
     }
@@ -147,6 +144,14 @@ final class PushQueue extends LinkFlow {
       bytes += step.bytes().length;
     }
     return bytes;
+  }
+
+  private void joinCleared() {
+    // Joined without end, a push whose verdicts go ahead might never get to its state.
+    int at = !queue.isEmpty() && queue.getFirst().begun() ? 1 : 0;
+    while (at + 1 < queue.size() && queue.get(at + 1).serial() <= cleared()) {
+      queue.set(at, join(queue.get(at), queue.remove(at + 1)));
+    }
   }
 
   private boolean isHeld() {
