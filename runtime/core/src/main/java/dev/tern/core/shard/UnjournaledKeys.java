@@ -13,6 +13,7 @@ import dev.tern.core.port.Network;
 import dev.tern.core.port.Peer;
 import dev.tern.core.port.Protocol;
 import dev.tern.core.shard.KeyMessage.Note;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import java.util.ArrayList;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -90,18 +92,17 @@ public final class UnjournaledKeys {
   }
 
   /**
-   * Call it before an update gets a tentative answer that has not waited for the journal. Returns
-   * the hash that it has noted, or null if the update needs no note.
+   * Call it before a shard's updates get tentative answers that have not waited for the journal.
+   * Returns the hashes that it has noted, of those that need a note.
    */
-  public @Nullable Long answering(CallMessage.Call update) {
-    if (!concern(update)) {
-      return null;
+  public List<Long> answering(int shard, Stream<CallMessage.Call> updates) {
+    List<Note> added =
+        updates.filter(UnjournaledKeys::concern).map(it -> new Note(hashOf(it), KEPT_MS)).toList();
+    if (!added.isEmpty()) {
+      added.forEach(note -> keep(shard, note));
+      tellKeepers(shard, new KeyMessage.Keep(shard, added));
     }
-    int shard = update.actor().shard();
-    Note note = new Note(hashOf(update), KEPT_MS);
-    keep(shard, note);
-    tellKeepers(shard, new KeyMessage.Keep(shard, note));
-    return note.hash();
+    return added.stream().map(Note::hash).toList();
   }
 
   /** Drops the notes of updates that are journaled, or they would crowd out those that matter. */
@@ -138,6 +139,7 @@ public final class UnjournaledKeys {
   public boolean include(CallMessage.Call update) {
     return concern(update)
         && notes.get(update.actor().shard()) instanceof Long2LongLinkedOpenHashMap ofShard
+        && !ofShard.isEmpty()
         && loop.millis() < ofShard.getOrDefault(hashOf(update), Long.MIN_VALUE);
   }
 
@@ -156,7 +158,7 @@ public final class UnjournaledKeys {
 
   private void receive(Peer from, Input message) {
     switch (KeyMessage.read(message)) {
-      case KeyMessage.Keep it -> keep(it.shard(), it.note());
+      case KeyMessage.Keep it -> it.notes().forEach(note -> keep(it.shard(), note));
       case KeyMessage.Forget it -> forget(it.shard(), it.hashes());
       case KeyMessage.Ask it ->
           from.send(new KeyMessage.Kept(it.shard(), it.ticket(), notesOf(it.shard())));
@@ -236,9 +238,18 @@ public final class UnjournaledKeys {
 
   /** A note holds only for the region that answered. */
   private long hashOf(CallMessage.Call update) {
+    CallId id = update.idOfClient();
+    // Nobody can aim at another's stream, which is random, so that needs no costly digest.
+    if (!id.named()) {
+      long hash = HashCommon.murmurHash3(id.client() + cluster.region());
+      for (byte b : update.actor().bytes()) {
+        hash = HashCommon.mix(hash + b);
+      }
+      return HashCommon.murmurHash3(hash + id.sequence());
+    }
     Output out = new Output().writeVarLong(cluster.region());
     update.actor().write(out);
-    update.idOfClient().write(out);
+    id.write(out);
     return CallId.digestOf(out.toBytes()).client();
   }
 }
