@@ -31,6 +31,7 @@ Those 4 µs lie in the logs, the store's loops, the shipper and the hosts of eve
 | A quiet shard asks its own region's witnesses in its turn, and not at each note from abroad | Those notes were 21 of an idle region's 33 rounds of marks a second. Gossip fell from 0.7 to 0.5 µs, without its writes. |
 | A question for the standby's progress, and a task's releases, leave with the next message | Not measured alone. They had been about 75 and 190 writes a second in the busy region. |
 | Snapshots of little data are 12 s apart, and not 4 | At home, folds, merges and snapshots fell from 4.9 to 3.3 µs, and bytes written to files from 5.5 to 4.65 for each committed. The log of such a replica is three times as long, and a standby's follower applies more after a copy. |
+| The pages of one scan share the listing of an overlay that is being folded | Not measured. In a profile at full size, listing it anew for each page was 23% of reading a standby's fill, during which the group applies nothing. |
 
 **Together,** in runs on the shared machine and without the JIT, a call went from 100 µs (twice) to 83 and 80, and the three regions' wake-ups from 34,300 a second to 27,900. Those runs were not in turn, and the machine's load differed. **The goal is missed.**
 

@@ -10,6 +10,7 @@ import dev.tern.core.store.Store.Page;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
@@ -69,6 +70,7 @@ public final class BufferedTables implements Tables {
     final long spanNanos;
     final @Nullable RocksView view;
     boolean tried;
+    private volatile @Nullable Listing listed;
 
     Frozen(Memtable rows, List<Entry> progress, long spanNanos, @Nullable RocksView view) {
       this.rows = rows;
@@ -76,7 +78,25 @@ public final class BufferedTables implements Tables {
       this.spanNanos = spanNanos;
       this.view = view;
     }
+
+    /** To list a range reads all of the shard's keys, so the pages of one scan share a listing. */
+    List<byte[]> keys(int shard, byte[] from, byte[] to) {
+      if (listed instanceof Listing last
+          && last.shard == shard
+          && Arrays.equals(last.to, to)
+          && Arrays.compareUnsigned(last.from, from) <= 0) {
+        int at = Collections.binarySearch(last.keys, from, Arrays::compareUnsigned);
+        return last.keys.subList(at < 0 ? -at - 1 : at, last.keys.size());
+      }
+      List<byte[]> keys = rows.rows(shard, from, to).stream().map(Memtable.Row::key).toList();
+      if (keys.size() >= LEAST_KEYS_TO_KEEP) {
+        listed = new Listing(shard, from.clone(), to.clone(), keys);
+      }
+      return keys;
+    }
   }
+
+  private record Listing(int shard, byte[] from, byte[] to, List<byte[]> keys) {}
 
   /** A key of the system shard that a base lacks. A base never changes. */
   private record Miss(RocksDatabase.View base, byte[] key) {}
@@ -90,6 +110,9 @@ public final class BufferedTables implements Tables {
   private static final long FOLD_NANOS_A_BYTE = 125;
 
   private static final int KEYS_A_STEP = 256;
+
+  /** So that the short scans of cold actors do not displace the listing of a long one. */
+  private static final int LEAST_KEYS_TO_KEEP = 8;
 
   private final RocksDatabase database;
   private final AppliedState progress;
@@ -255,7 +278,7 @@ public final class BufferedTables implements Tables {
       NavigableMap<byte[], KeyChange> newer = copyPage(seen.open(), shard, from, to, maxBytes);
       NavigableSet<byte[]> changed = new TreeSet<>(newer.navigableKeySet());
       for (Frozen frozen : seen.frozen()) {
-        frozen.rows.rows(shard, from, to).forEach(it -> changed.add(it.key()));
+        changed.addAll(frozen.keys(shard, from, to));
       }
       PageBuilder page = new PageBuilder(maxBytes);
       byte[] stored = base.key();
