@@ -22,6 +22,9 @@ final class CatchUpReader {
 
   private static final int SLOW_SPAN_MS = 2000;
 
+  /** After an attempt that came to nothing, so many times as much is sent as it is. */
+  private static final int PLAIN_PARTS = 4;
+
   /** So much is read in one turn. */
   private static final int SLICE_BYTES = 2 << 20;
 
@@ -95,7 +98,7 @@ final class CatchUpReader {
     if (made != null && 2 * made.pruned.keptBytes() < made.readBytes && made.end != null) {
       return new LogSpan(after, made.end, made.pruned.entries());
     }
-    plainBytes = made == null ? plainBytes : 2 * made.readBytes;
+    plainBytes = made == null ? plainBytes : PLAIN_PARTS * Math.max(made.readBytes, SLICE_BYTES);
     LogSpan span = log.read(after, maxBytes);
     plainBytes -= span == null ? 0 : span.sizeBytes();
     return span;
