@@ -51,6 +51,9 @@ A refusal that is like the last in its run takes two bytes, where it took eighty
 On 32 quiet cores with one disk, which took 350 to 490 MB/s, both `lobby-drain.toml` and the half-length `lobby.toml` at 0.5 were bound by that disk. Commits took 4 to 10 s, and neither drained in time.
 An update's journal and its result are 90 bytes, and six replicas log them. At 750,000 a second that alone is 400 MB/s. Six saves of the state, three times a second, add 108 MB/s at any rate.
 
+There ordering all but stopped for 24 s. Every far store declined its results, and the home's window stayed at 1 MiB for each commit, while new updates were journaled with no window at all.
+A window is now never narrower than 2 MB for each second that a write takes, up to 16 MiB. That was not tried on such a disk.
+
 ## Updates that were counted as lost
 
 [The first run at full size](where-time-goes.md) seemed to reject 400,000 tentative updates as lost, on starved hosts. None was. On each host, in nearly every 10 s outside a fault, that counter rose by exactly the refusals for overload.

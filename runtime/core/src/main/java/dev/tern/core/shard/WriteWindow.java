@@ -9,6 +9,12 @@ public final class WriteWindow {
   private static final int LEAST_BYTES = 1 << 20;
   private static final int MOST_BYTES = 16 << 20;
 
+  /**
+   * A store that takes seconds for any write must still be given this much. Or the updates that it
+   * accepts meanwhile, which no window holds back, would starve the verdicts on the earlier ones.
+   */
+  private static final int LEAST_BYTES_A_MS = 2 << 10;
+
   /** What was learned of the store counts for so long after the window was last needed. */
   private static final int REMEMBERED_MS = 5000;
 
@@ -76,5 +82,7 @@ public final class WriteWindow {
     } else if (2 * tookMs > 3 * quickestMs) {
       limitBytes /= 2;
     }
+    limitBytes =
+        Math.max(limitBytes, Math.clamp(tookMs * LEAST_BYTES_A_MS, LEAST_BYTES, MOST_BYTES));
   }
 }
