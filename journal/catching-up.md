@@ -46,4 +46,4 @@ The first verdicts came after 8 to 12 s on those cores, since [they wait for a r
 
 ## How it was tested
 
-`StandbyRowsTest` gives real tables 8,000 pruned entries with fences and with stale, early and repeated batches, and compares the rows. Seeds seldom have enough log to prune, so a build that prunes whatever is 50 ms behind ran SEEDS seeds with standbys, and `./tern promises destroyed spared` on real nodes. Nothing broke.
+`StandbyRowsTest` gives real tables 8,000 pruned entries with fences and with stale, early and repeated batches, and compares the rows. Seeds seldom have enough log to prune, so a build that prunes whatever is 50 ms behind ran 245 seeds with standbys, and `./tern promises destroyed spared` on real nodes. Nothing broke.
