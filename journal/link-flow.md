@@ -25,10 +25,10 @@ In virtual time, one run each. The scenarios are those of `ThinLinkTest`.
 
 | | before | after |
 | --- | --- | --- |
-| A state of 4 MB over 7 Mbit/s, after a cut of 45 s: updates without a verdict 20 s after the heal | 2,283 | 146 |
-| the same from 40 to 70 s, at 100 updates a second | 233 to 453 | 28 to 59 |
+| A state of 4 MB over 7 Mbit/s, after a cut of 45 s: updates without a verdict 20 s after the heal | 2,283 | 162 |
+| the same from 40 to 70 s, at 100 updates a second | 233 to 453 | 27 to 56 |
 | 12 MB of 40 actors over 8 Mbit/s: the time to drain | 12.2 s | 12.5 s |
-| the same: a quiet actor's verdict meanwhile | 10.2 s | 0.45 s |
+| the same: a quiet actor's verdict meanwhile | 10.2 s | 0.35 s |
 
 That verdict took 2.5 s while every actor had its turn in one queue. The queue of quiet actors gave the rest.
 
@@ -38,7 +38,7 @@ Five regions sent 10,000 updates in 10 s to 2,000 actors, of which the busiest g
 | --- | --- |
 | before | 79,898 |
 | with the link | 79,552, of which 236 are its own |
-| and one push of news a round trip to any unwatched copy, where only those at rest had that | 68,959 |
+| and one push of news a round trip to any unwatched copy, where only those at rest had that | 68,885 |
 
 So the link itself saves no messages. The last change costs such a copy's readers up to 0.3 s of freshness. Verdicts and watchers never wait for it.
 
@@ -72,6 +72,8 @@ On real processes, one run each, on a busy machine:
 
 - **It adds more than it deletes,** by about 900 lines. The mechanisms that it replaced were small, and pieces, fair turns and the window are new.
 - **Standby shipping is not on it.** That runs on another loop and connection, and keeps its window of up to 32 MiB. A link does not starve beside it, but on a thin one calls can wait behind it.
-  A holder's answer includes its disk, so timing that would take a slow disk for a thin link. It needs an echo on arrival in `HolderClient`, with a `LinkWindow` for each node, and spans that are no larger than half of that.
+  A holder's answer includes its disk, so timing that would take a slow disk for a thin link. [A version with an echo on arrival](link-flow-shipping.diff), and a `LinkWindow` for each node, showed no gain in the drain over 8 Mbit/s above.
+  It took 98 s again, and 89 of 110 queries were answered. That was one run on a machine with five times more threads than cores, so it proves little. Our guess is that single entries of a megabyte, which it does not cut, are what blocks the link.
+  Its new case in `ShipperWindowTest` was not run. It was left out, since all that leaves a region waits for shipping.
 - Results that are stored ahead keep their own window, and do not take turns.
 - It has not run at full size.
