@@ -50,6 +50,10 @@ In the run of 7.9 million updates, each was confirmed and applied once, and 2,93
 The loop takes about 0.4 cores at every rate, since commits and saves come as fast as they can. So a low rate says little. With 4,000 real sockets over TLS at 20,000 a second, an update took 11.1 µs pooled and 17.8 µs not.
 **Real sockets at 150,000 a second were not run.** Their gateways took 75 µs an update, and would need eleven cores.
 
+`sockets-lobby.toml` ran for a minute at scale 0.12, with a kill, on four cores that were far too few. Its times are void. It broke no rule of safety in 682,000 observations, among them 755 calls in doubt.
+
+Six planted bugs (`pool-…`) are each caught by a test. With the one that finds no key in its page, every seed of `upgrades` and `mixed` that we tried fails too.
+
 ## What went wrong
 
 - **A sealed shard sent pooled calls back,** to be made under their keys. A later update could overtake those, with no fault at all. One seed in 250 showed it. They are now refused in their turn.

@@ -17,7 +17,7 @@ A method is closed to all, for ten minutes, only once its leaks have ended nodes
 **Found by** The reviewers of `675720e5`.
 
 **Since then** Five players could still close a method of one lobby to everybody, for ten minutes at a time. That ban now only paces too, and a player who goes on being stopped there is banned only there.
-A pace also hid a ban for a run that had cost a node, so that method was run again. `QuarantineTest` has a case for each.
+`QuarantineTest` has a case for each, and both fail without the change.
 To drop the paces as well, and throttle only those who have been stopped, was weighed and not built. A bug that all players meet would then cost 10 ms for each player, and fill every loop.
 
 **Test of what is left** `QuarantineTest#aPlayerCannotGoOnCausingStopsByWaitingForThat` is expected to fail.

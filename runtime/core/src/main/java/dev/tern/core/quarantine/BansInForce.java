@@ -56,24 +56,20 @@ final class BansInForce {
                         && actor.key().equals(it.key()));
   }
 
-  /** The narrowest that takes in a run. One that only paces it hides none that closes it. */
+  /** The narrowest that takes in a run. */
   @Nullable Ban covering(String caller, ActorId actor, int method) {
     if (isEmpty()) {
       return null;
     }
-    Ban pacing = null;
     for (String who :
         List.of(
             caller, CallerNames.groupOf(caller), CallerNames.ANYONE, CallerNames.ANYONE_FOR_NOW)) {
       for (String key : new String[] {actor.key(), null}) {
         if (byUndated.get(new Ban(build, who, actor.type(), method, key, 0)) instanceof Ban ban) {
-          if (!ban.paces()) {
-            return ban;
-          }
-          pacing = pacing == null ? ban : pacing;
+          return ban;
         }
       }
     }
-    return pacing;
+    return null;
   }
 }

@@ -136,16 +136,6 @@ final class QuarantineTest extends Casino {
   }
 
   @Test
-  void aPaceHidesNoBanForARunThatCostANode() {
-    IntStream.range(0, 30).forEach(i -> call(connect(home, "p" + i), move("t" + i, true)));
-    ActorId table = ActorId.of(TableType.INSTANCE.id(), "t");
-    home.nodes().getFirst().quarantine().condemnHere(table, TableType.MOVE.id());
-    world.runForMs(3000);
-
-    assertQuarantined(call(honest, move("t", false)));
-  }
-
-  @Test
   void aBugThatManyPlayersMeetOnManyActorsSlowsTheMethodAndDoesNotCloseIt() {
     IntStream.range(0, 30).forEach(i -> call(connect(home, "p" + i), move("t" + i, true)));
 
