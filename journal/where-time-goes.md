@@ -156,3 +156,30 @@ Then one region took 120,000 calls a second, with a twenty-fifth of the actors a
 
 An update now takes [two round trips](commit-hops.md) where a region has a group for each node, and a standby whose holder lacks disk counts as away. At full size, are updates then as punctual as the control,
 do all verdicts arrive, and what do three times as many groups cost? Singapore keeps three groups, for comparison.
+
+## The third run
+
+**In short: on sound machines a commit now takes what the control takes. But a third of the machines were starved, and standbys moved about until the disks were full. That stopped verdicts, and after the last power cut every region.**
+
+It was of `9e5c9094`, once: twelve servers in virginia and nine elsewhere, of 6 to 8 cores and two loops, and one generator of 8 cores in each region. The verdict was `UNSAFE`.
+Nothing was forked or applied twice, but 9.1 million tentative updates had no verdict in time, and nothing could be read back.
+
+| phase | took | limit | half done | 90% and last | computing | sending | disk | stolen | idle | what they waited for, and why the last were last |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| loading | 534 s | 80 s | 436 s | 534 s | | | | | | The directory's one applying thread, which was 95% busy. It spends 84% of that in finding that a new name is absent, half of it in filters. |
+| the peak from 60 to 120 s: a commit | p50 11 ms, p99 50 | 4 ms | | | 19% | 25% | 3% | 17% | 36% | 6.4 to 8.5 ms where all three members were sound, and 12 to 18 in singapore, with three groups. Frankfurt's sound leaders took 17, with starved followers that were filling standbys. |
+| the same: a call at its host | p50 14 ms, p90 44 | | | | | | | | | 5.7 to 7.5 ms on sound machines. |
+| the same: CPU | 151 µs a call, and 47 in tunnels | 15 µs | | | | | | | | Host loops 56, logs 19, store loops 27, applying 10, readers 9. Logs took 7 with a third of the groups. |
+| the kill, the pause, the power loss: the longest wait | 7.7, 7.8, 9.5 s | 0.9 s | | | | | | | | Not told apart from the shut gates. |
+
+| | second run | third run |
+| --- | --- | --- |
+| players' reads and updates on time | 36%, 16% | 40%, 25% |
+| players' updates that never succeeded | 1.3% | 0.07% |
+| shards moved, and actors loaded, a second | 35; 98,000 | 6; 49,000 |
+| windows that the control missed, of 120 | 71 | 87, of which 24 because its disk was full |
+
+1. **Standbys never settled.** They, their spares and their successors changed some sixty times in 14 minutes, and each refill was another copy. Sydney came to hold two standbys, and one of its disks filled, while oregon's had 17 GB free.
+2. **Two gates shut for good.** From 180 s neither virginia's nor singapore's holders took data. The application has one marked method, so nothing excused them, and no update of theirs was ordered.
+3. **Those gates then stopped all five regions.** After the power cut they dropped the answers that other regions' witnesses waited for. Deleting the standbys had all regions ready in 15 s.
+4. **Singapore's generator was seconds late** at times, on a starved machine. The run is void for that.
