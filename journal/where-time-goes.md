@@ -61,7 +61,7 @@ From 60 to 120 s, in cores of the 76 that Tern used. The same loops take 23 µs 
 | the JIT | 2.6 | 4 |
 | folds, snapshots, the collector and the rest | 10.4 | 17 |
 
-Hosts committed 143 MB/s, in 37,600 commits a second, which is nine updates each. Nodes wrote 3,740 MB/s to their disks, which is 26 bytes for each byte committed, and read 980. They sent 740 MB/s, and allocated 19 kB a call.
+Hosts committed 143 MB/s, in 37,600 commits a second, which is nine updates each. Nodes wrote 3,740 MB/s to their disks, which is 26 bytes for each byte committed, and read 980. That is by the processes' own counts, which charge a whole folio for each small sync: in the third run the disks showed a quarter of it. They sent 740 MB/s, and allocated 19 kB a call.
 
 A host's profile is flat. `PendingWork.round`, which visits every copy and record that has anything pending, takes 22% with what it calls. Reading the clock takes 7%, sending 7%, and the workload's code 6%.
 
@@ -167,7 +167,7 @@ Nothing was forked or applied twice, but 9.1 million tentative updates had no ve
 | phase | took | limit | half done | 90% and last | computing | sending | disk | stolen | idle | what they waited for, and why the last were last |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | loading | 534 s | 80 s | 436 s | 534 s | | | | | | The directory's one applying thread, which was 95% busy. It spends 84% of that in finding that a new name is absent, half of it in filters. |
-| the peak from 60 to 120 s: a commit | p50 11 ms, p99 50 | 4 ms | | | 19% | 25% | 3% | 17% | 36% | 6.4 to 8.5 ms where all three members were sound, and 12 to 18 in singapore, with three groups. Frankfurt's sound leaders took 17, with starved followers that were filling standbys. |
+| the peak from 60 to 120 s: a commit | p50 11 ms, p99 50 | 4 ms | | | 19% | 25% | 3% | 16% | 36% | 6.4 to 8.5 ms where all three members were sound, and 12 to 18 in singapore, with three groups. Frankfurt's sound leaders took 17, with starved followers that were filling standbys. |
 | the same: a call at its host | p50 14 ms, p90 44 | | | | | | | | | 5.7 to 7.5 ms on sound machines. |
 | the same: CPU | 151 µs a call, and 47 in tunnels | 15 µs | | | | | | | | Host loops 56, logs 19, store loops 27, applying 10, readers 9. Logs took 7 with a third of the groups. |
 | the kill, the pause, the power loss: the longest wait | 7.7, 7.8, 9.5 s | 0.9 s | | | | | | | | Not told apart from the shut gates. |
