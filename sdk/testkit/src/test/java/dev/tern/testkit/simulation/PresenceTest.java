@@ -109,6 +109,28 @@ final class PresenceTest {
     assertThat(history()).isEqualTo(List.of("ana came"));
   }
 
+  /** C9002. */
+  @ParameterizedTest
+  @ValueSource(ints = {3000, 6000, 20_000})
+  void oneWhoIsBackInHisLastSecondsStaysThoughTheInnCannotHearItThen(int lockMs) {
+    scenario.settled(scenario.inEast, InnRef.Requests.add("far", 0));
+    attend("ana").run();
+    attend("bo").run();
+    scenario.world.runForMs(9000);
+    scenario.inEast.caller().call(InnRef.Requests.pay("far", "inn"), _ -> {});
+    for (int i = 0; answersAQuery(); i++) {
+      assertThat(i).isLessThan(10_000);
+    }
+
+    scenario.partition();
+    attend("ana");
+    scenario.world.runForMs(lockMs);
+    scenario.heal();
+    scenario.world.runForMs(12_000);
+
+    assertThat(history()).isEqualTo(List.of("ana came", "bo came", "bo left"));
+  }
+
   @Test
   void heLeavesAfterAFailoverThoughNoUpdateHasEffects() {
     try (SimulatedTern tern = new SimulatedTern(List.of("west"), 1, 1, List.of(InnType.INSTANCE))) {
