@@ -21,6 +21,7 @@ import dev.tern.local.LocalNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import javax.tools.ToolProvider;
@@ -78,6 +79,23 @@ final class OldDataIT {
     awaitLantern(tern, "p7");
     assertWhole(tern, SPENT_LATER);
     assertThat(insist(GuildRef.of(tern, "owls").withView(View.LATEST)::light)).isEqualTo(1);
+  }
+
+  @Test
+  void aRegionOfTheLastReleaseGainsGroupsWithItsNodes() throws Exception {
+    putBackDisks("format-7", 2, 9800);
+    cluster.run("up");
+    Patience.together(List.of(4, 5, 6), _ -> cluster.local().growth().addNode("virginia"));
+
+    until(
+        "half of the shards to move",
+        () ->
+            cluster.local().nodes("virginia").stream().map(it -> cluster.logOf(it.name())).toList(),
+        logs -> logs.stream().anyMatch(it -> it.contains("shards have moved out of shards-0")));
+    TernClient tern = cluster.client("oregon");
+    until("the old letter", () -> insist(PlayerRef.of(tern, "p9")::gold), it -> it != 109);
+    awaitLantern(tern, "p7");
+    assertWhole(tern, SPENT_LATER);
   }
 
   @Test

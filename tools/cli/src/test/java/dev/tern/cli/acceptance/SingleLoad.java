@@ -20,7 +20,8 @@ final class SingleLoad implements AutoCloseable {
   private static final int TRIES_IN_DOUBT = 3;
   private static final AtomicLong ENTRIES = new AtomicLong();
 
-  record Attempt(String key, String entrance, Status status, long startNanos, long endNanos) {
+  record Attempt(
+      String key, String entrance, Status status, String detail, long startNanos, long endNanos) {
     long nanos() {
       return endNanos - startNanos;
     }
@@ -96,7 +97,9 @@ final class SingleLoad implements AutoCloseable {
   private Reply attempt(String key, Entrance entrance, Supplier<Reply> call) {
     long startNanos = System.nanoTime();
     Reply reply = call.get();
-    attempts.add(new Attempt(key, entrance.name(), reply.status(), startNanos, System.nanoTime()));
+    attempts.add(
+        new Attempt(
+            key, entrance.name(), reply.status(), reply.detail(), startNanos, System.nanoTime()));
     assertThat(reply.status())
         .as(reply.detail())
         .isNotIn(Status.INVALID, Status.REJECTED, Status.TENTATIVE);
