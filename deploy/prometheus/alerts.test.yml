@@ -20,7 +20,7 @@ tests:
       - { series: 'tern_replica_members{region="a",group="shards-1",instance="1"}', values: 3x70 }
       - { series: 'tern_replica_caught_up{region="a",group="shards-1",instance="1"}', values: 1x70 }
       - { series: 'tern_replica_caught_up{region="a",group="shards-1",instance="2"}', values: 1x70 }
-      - { series: 'tern_host_call_total{job="tern"}', values: 0+1000x70 }
+      - { series: 'tern_host_call_total{job="tern",region="a"}', values: 0+1000x70 }
       - { series: 'tern_refusals_total{job="tern",reason="overloaded"}', values: 0+20x70 }
       - { series: 'tern_gateway_failed_calls_total{job="tern",region="a"}', values: 0+20x70 }
       - { series: 'tern_call_seconds_bucket{le="0.5"}', values: 0+90x70 }
@@ -97,3 +97,30 @@ tests:
         eval_time: 15m
         exp_samples:
           - { labels: '{alertname="TernStoreHasNoLeader",region="a"}', value: 1 }
+
+  - name: a standby is far behind while a third region is silent
+    interval: 1m
+    input_series:
+      - { series: 'tern_standby_lag_seconds{region="a"}', values: 0+60x30 }
+      - { series: 'tern_link_silence_seconds{region="a",peer_region="holder"}', values: 0x30 }
+      - { series: 'tern_link_silence_seconds{region="a",peer_region="far"}', values: 0+60x30 }
+    promql_expr_test:
+      - { expr: 'count(ALERTS{alertname="TernStandbyBehind",alertstate="firing"})', eval_time: 20m, exp_samples: [{ labels: '{}', value: 1 }] }
+
+  - name: one region of five fails 4% of its calls
+    interval: 1m
+    input_series:
+      - { series: 'tern_gateway_failed_calls_total{job="tern",region="a"}', values: 0+40x30 }
+      - { series: 'tern_host_call_total{job="tern",region="a"}', values: 0+1000x30 }
+      - { series: 'tern_host_call_total{job="tern",region="others"}', values: 0+4000x30 }
+    promql_expr_test:
+      - { expr: 'count(ALERTS{alertname="TernCallsFailing",alertstate="firing"})', eval_time: 20m, exp_samples: [{ labels: '{}', value: 1 }] }
+
+  - name: all replicas of a group stay down for over an hour
+    interval: 1m
+    input_series:
+      - { series: 'tern_replica_leading{region="a",group="shards-0"}', values: 1x10 stale }
+      - { series: 'tern_region_standing{name="a",standing="active"}', values: 1x90 }
+    promql_expr_test:
+      - { expr: 'count(ALERTS{alertname="TernStoreHasNoLeader",alertstate="firing"})', eval_time: 30m, exp_samples: [{ labels: '{}', value: 1 }] }
+      - { expr: 'count(ALERTS{alertname="TernStoreHasNoLeader",alertstate="firing"})', eval_time: 80m, exp_samples: [{ labels: '{}', value: 1 }] }

@@ -21,10 +21,11 @@ groups:
         labels: { severity: critical }
         annotations: { summary: "No host in {{ $labels.region }} hears from {{ $labels.peer_region }}" }
 
-      # A group whose replicas are all down has no series, so this goes by those of the last hour.
+      # A group whose replicas are all down has no series, so this goes by those of the last hour, and then by its own.
       - alert: TernStoreHasNoLeader
         expr: >-
-          max by (region, group) (max_over_time(tern_replica_leading{group!="directory"}[1h]))
+          (max by (region, group) (max_over_time(tern_replica_leading{group!="directory"}[1h]))
+            or max by (region, group) (max_over_time(ALERTS{alertname="TernStoreHasNoLeader"}[5m])))
           unless max by (region, group) (tern_replica_leading) == 1
           unless on (region) label_replace(
             tern_region_standing{standing=~"left|recovered"}
@@ -65,9 +66,7 @@ groups:
 
       # A partition has its own alert.
       - alert: TernStandbyBehind
-        expr: >-
-          max by (region) (tern_standby_lag_seconds) > 5
-          unless on (region) min by (region, peer_region) (tern_link_silence_seconds) > 2
+        expr: max by (region) (tern_standby_lag_seconds) > 5
         for: 1m
         labels: { severity: warning }
         annotations: { summary: "The standby of {{ $labels.region }} is over 5 s behind" }
@@ -107,10 +106,10 @@ groups:
       - alert: TernCallsFailing
         expr: >-
           sum by (job, region) (rate(tern_gateway_failed_calls_total[5m]))
-          > on (job) group_left 0.01 * sum by (job) (rate(tern_host_call_total[5m]))
+          > 0.01 * sum by (job, region) (rate(tern_host_call_total[5m]))
         for: 5m
         labels: { severity: warning }
-        annotations: { summary: "Over 1% of all calls fail at the HTTP and WebSocket ports of {{ $labels.region }}" }
+        annotations: { summary: "Over 1% of the calls of {{ $labels.region }} fail at its HTTP and WebSocket ports" }
 
       - alert: TernCallsSlow
         expr: >-

@@ -209,7 +209,8 @@ public final class NodeMetrics implements AutoCloseable {
             recorder,
             it -> (double) it.host().standbyGate().dropped());
     for (HostStats.Event event : HostStats.Event.values()) {
-      registry.more().counter("tern.host." + label(event), tags, stats, it -> it.count(event));
+      Tags labels = event == HostStats.Event.CALL ? tags.and(region) : tags;
+      registry.more().counter("tern.host." + label(event), labels, stats, it -> it.count(event));
     }
     for (Answer.Cause cause : Answer.Cause.values()) {
       registry

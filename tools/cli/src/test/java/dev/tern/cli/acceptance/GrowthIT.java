@@ -11,6 +11,8 @@ import dev.tern.local.LocalNode;
 import dev.tern.local.NodeState;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Comparator;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -129,11 +131,15 @@ class GrowthIT {
   }
 
   private void report(String when) {
+    SingleLoad.Attempt slowest =
+        load.attempts().max(Comparator.comparingLong(SingleLoad.Attempt::nanos)).orElseThrow();
     System.out.printf(
-        "measured: calls %s: %s, the slowest %d ms%n",
+        "measured: calls %s: %s, the slowest %d ms, %d s before %s%n",
         when,
         load.attempts()
             .collect(Collectors.groupingBy(SingleLoad.Attempt::status, Collectors.counting())),
-        load.attempts().mapToLong(SingleLoad.Attempt::nanos).max().orElse(0) / 1_000_000);
+        slowest.nanos() / 1_000_000,
+        (System.nanoTime() - slowest.startNanos()) / 1_000_000_000,
+        Instant.now());
   }
 }

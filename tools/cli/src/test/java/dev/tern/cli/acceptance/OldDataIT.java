@@ -90,8 +90,9 @@ final class OldDataIT {
     until(
         "half of the shards to move",
         () ->
-            cluster.local().nodes("virginia").stream().map(it -> cluster.logOf(it.name())).toList(),
-        logs -> logs.stream().anyMatch(it -> it.contains("shards have moved out of shards-0")));
+            cluster.local().nodes("virginia").stream()
+                .anyMatch(it -> cluster.logOf(it.name()).contains("moved out of shards-0")),
+        moved -> moved);
     TernClient tern = cluster.client("oregon");
     until("the old letter", () -> insist(PlayerRef.of(tern, "p9")::gold), it -> it != 109);
     awaitLantern(tern, "p7");
