@@ -65,7 +65,7 @@ final class SpaceSurvey {
       stored += database.storedBytes(shard, shard + 1);
       live += liveBytes(shard);
     }
-    dueNanos += NANOS_A_BYTE * stored;
+    dueNanos = System.nanoTime() + QUIET_NANOS + NANOS_A_BYTE * stored;
     return stored - live
         >= Math.max(MOST_WASTE * (double) stored, (double) LEAST_WASTE_BYTES / run);
   }
