@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes a secret into a shard of its own, and later erases it, wherever the shard has been. */
 final class StoreErasure {
-  private static final byte[] KEY = {'e'};
+  private static final byte[] KEY = {'s'};
   private static final byte[] SECRET = "a secret to be erased".getBytes(ISO_8859_1);
   private static final long MARK = 7;
 
