@@ -17,7 +17,10 @@ public final class SimProcess {
     STORE
   }
 
-  private static final long WALL_ORIGIN_MS = 1_800_000_000_000L;
+  /** One of the {@link World#counters}. */
+public static final String CLOCK_STEPPED = "clock: stepped";
+
+private static final long WALL_ORIGIN_MS = 1_800_000_000_000L;
   private static final long MAX_BLOCKING_NANOS = 100 * World.MS;
   private static final long MAX_TIMER_LAG_NANOS = 200_000;
   private static final int READINGS_A_LAG = 20;
@@ -116,7 +119,8 @@ public final class SimProcess {
   }
 
   public void stepWallClock(long ms) {
-    wallStepMs += ms;
+    world.count(CLOCK_STEPPED);
+wallStepMs += ms;
   }
 
   public Loop newLoop() {

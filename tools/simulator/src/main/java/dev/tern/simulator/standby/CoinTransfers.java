@@ -1,5 +1,7 @@
 package dev.tern.simulator.standby;
 
+import dev.tern.testkit.world.SimProcess;
+import dev.tern.testkit.cluster.SteppedClocks;
 import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
@@ -29,7 +31,8 @@ final class CoinTransfers {
   private final List<String> jars;
   private final double gapMs;
   private final Set<Integer> confirmed = new TreeSet<>();
-  private int lastTag;
+  private final Set<Integer> pledged = new TreeSet<>();
+private int lastTag;
   private boolean running;
 
   CoinTransfers(StandbyCluster sites) {
@@ -80,6 +83,7 @@ final class CoinTransfers {
           default -> CoinJarRef.Requests.tags(from).withMoveHere();
         };
     String kind = request.method().name();
+if (kind.equals("pledge")) { pledged.add(tag); }
     StandbyCluster.clientOf(sites.any(sites.sites()))
         .caller()
         .call(
@@ -98,6 +102,16 @@ final class CoinTransfers {
 
   /** Waits until a restored cluster has each transfer whole or not at all, and all of these. */
   void audit(StandbyCluster restored, Set<Integer> owed) {
+  // A pledge's sleep may have been dated by a clock that was hours ahead.
+  if (world.counters().containsKey(SimProcess.CLOCK_STEPPED)
+      && !awaitWhole(restored, owed, pledged).isEmpty()) {
+    SteppedClocks.putAhead(restored.cluster);
+  }
+  awaitWhole(restored, owed, Set.of());
+}
+
+/** Returns the transfers that are not whole yet, once all of those are {@code excused}. */
+private List<Integer> awaitWhole(StandbyCluster restored, Set<Integer> owed, Set<Integer> excused) {
     long untilMs = world.millis() + PATIENCE_MS;
     for (long pauseMs = 2000; ; pauseMs *= 2) {
       world.runForMs(pauseMs);
@@ -109,9 +123,8 @@ final class CoinTransfers {
               + distinct.stream().filter(it -> Collections.frequency(noted, it) > 1).toList());
       List<Integer> torn = distinct.stream().filter(it -> !distinct.contains(-it)).toList();
       List<Integer> lost = owed.stream().filter(it -> !distinct.contains(it)).toList();
-      if (torn.isEmpty() && lost.isEmpty()) {
-        return;
-      }
+      List<Integer> open = Stream.concat(torn.stream(), lost.stream()).map(Math::abs).toList();
+if (excused.containsAll(open)) { return open; }
       MixedWorkload.require(world.millis() < untilMs, "torn: " + torn + ", lost: " + lost);
     }
   }
