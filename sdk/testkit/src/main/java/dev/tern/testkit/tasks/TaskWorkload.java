@@ -6,6 +6,7 @@ import dev.tern.api.View;
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
+import dev.tern.core.call.CallDates;
 import dev.tern.core.schema.Catalog;
 import dev.tern.core.task.StuckTask;
 import dev.tern.testkit.cluster.SimClient;
@@ -50,9 +51,16 @@ public final class TaskWorkload {
     /** Whether an update was confirmed whose letter starts it. */
     boolean ordered;
 
+    boolean keyWasMade;
+
     Submitted(Job job, Request request) {
       this.job = job;
       this.request = request;
+    }
+
+    /** A key that was made for a task bears the date of its call, which a clock can leap past. */
+    boolean hasOutlivedItsKey() {
+      return keyWasMade && CallDates.TOO_OLD.equals(last);
     }
 
     boolean keyed() {
@@ -129,7 +137,7 @@ public final class TaskWorkload {
           "TaskRunsOnce", "the work of " + redone + " was done after its result was posted");
     }
     Map<Long, List<Posting>> byJob = postingsByJob();
-    jobs.forEach(it -> check(it, byJob.getOrDefault(it.job.id(), List.of())));
+    jobs.forEach(it -> check(it, byJob.getOrDefault(it.job.id(), List.of()), clocksStepped));
   }
 
   private void awaitEndsWithoutCallers(Predicate<Submitted> which) {
@@ -174,7 +182,7 @@ public final class TaskWorkload {
     return byJob;
   }
 
-  private void check(Submitted it, List<Posting> found) {
+  private void check(Submitted it, List<Posting> found, boolean clocksStepped) {
     for (Posting posting : found) {
       long times = found.stream().filter(other -> other.step().equals(posting.step())).count();
       if (times > (posting.step().endsWith("=") ? 2 : 1)) {
@@ -193,8 +201,10 @@ public final class TaskWorkload {
       }
     }
     boolean finished = it.last instanceof Answer.Confirmed;
+    boolean neverRan = clocksStepped && it.hasOutlivedItsKey() && found.isEmpty();
     if (it.keyed()
         && !finished
+        && !neverRan
         && !(it.last instanceof Answer.InDoubt doubt && it.job.mayStayPartDone(doubt.reason()))) {
       throw new Violation("TasksFinish", it.job + " was answered " + it.last);
     }
@@ -262,11 +272,13 @@ public final class TaskWorkload {
       // Half await the outcome by the key that they were given, if the actor knows it in any
       // region.
       boolean isSingle = it.request.method().type().instances() == Instances.SINGLE;
-      it.request = isSingle && world.chance(0.5) ? it.request.withIdempotencyKey(key) : it.request;
+      it.keyWasMade = isSingle && world.chance(0.5);
+      it.request = it.keyWasMade ? it.request.withIdempotencyKey(key) : it.request;
     }
     return switch (answer) {
       case Answer.Refused _ -> false;
-      case Answer.InDoubt doubt -> doubt.reason().startsWith("the task is part done");
+      case Answer.InDoubt doubt ->
+          doubt.reason().startsWith("the task is part done") || it.hasOutlivedItsKey();
       default -> true;
     };
   }

@@ -18,9 +18,9 @@ public final class SimProcess {
   }
 
   /** One of the {@link World#counters}. */
-public static final String CLOCK_STEPPED = "clock: stepped";
+  public static final String CLOCK_STEPPED = "clock: stepped";
 
-private static final long WALL_ORIGIN_MS = 1_800_000_000_000L;
+  private static final long WALL_ORIGIN_MS = 1_800_000_000_000L;
   private static final long MAX_BLOCKING_NANOS = 100 * World.MS;
   private static final long MAX_TIMER_LAG_NANOS = 200_000;
   private static final int READINGS_A_LAG = 20;
@@ -120,7 +120,7 @@ private static final long WALL_ORIGIN_MS = 1_800_000_000_000L;
 
   public void stepWallClock(long ms) {
     world.count(CLOCK_STEPPED);
-wallStepMs += ms;
+    wallStepMs += ms;
   }
 
   public Loop newLoop() {

@@ -1,13 +1,13 @@
 package dev.tern.simulator.standby;
 
-import dev.tern.testkit.world.SimProcess;
-import dev.tern.testkit.cluster.SteppedClocks;
 import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
+import dev.tern.testkit.cluster.SteppedClocks;
 import dev.tern.testkit.economy.CoinJarRef;
 import dev.tern.testkit.economy.CoinJarType;
 import dev.tern.testkit.economy.NoticeBoardRef;
+import dev.tern.testkit.world.SimProcess;
 import dev.tern.testkit.world.World;
 import java.util.Collections;
 import java.util.List;
@@ -32,7 +32,7 @@ final class CoinTransfers {
   private final double gapMs;
   private final Set<Integer> confirmed = new TreeSet<>();
   private final Set<Integer> pledged = new TreeSet<>();
-private int lastTag;
+  private int lastTag;
   private boolean running;
 
   CoinTransfers(StandbyCluster sites) {
@@ -83,7 +83,9 @@ private int lastTag;
           default -> CoinJarRef.Requests.tags(from).withMoveHere();
         };
     String kind = request.method().name();
-if (kind.equals("pledge")) { pledged.add(tag); }
+    if (kind.equals("pledge")) {
+      pledged.add(tag);
+    }
     StandbyCluster.clientOf(sites.any(sites.sites()))
         .caller()
         .call(
@@ -102,16 +104,17 @@ if (kind.equals("pledge")) { pledged.add(tag); }
 
   /** Waits until a restored cluster has each transfer whole or not at all, and all of these. */
   void audit(StandbyCluster restored, Set<Integer> owed) {
-  // A pledge's sleep may have been dated by a clock that was hours ahead.
-  if (world.counters().containsKey(SimProcess.CLOCK_STEPPED)
-      && !awaitWhole(restored, owed, pledged).isEmpty()) {
-    SteppedClocks.putAhead(restored.cluster);
+    // A pledge's sleep may have been dated by a clock that was hours ahead.
+    if (world.counters().containsKey(SimProcess.CLOCK_STEPPED)
+        && !awaitWhole(restored, owed, pledged).isEmpty()) {
+      SteppedClocks.putAhead(restored.cluster);
+    }
+    awaitWhole(restored, owed, Set.of());
   }
-  awaitWhole(restored, owed, Set.of());
-}
 
-/** Returns the transfers that are not whole yet, once all of those are {@code excused}. */
-private List<Integer> awaitWhole(StandbyCluster restored, Set<Integer> owed, Set<Integer> excused) {
+  /** Returns the transfers that are not whole yet, once all of those are {@code excused}. */
+  private List<Integer> awaitWhole(
+      StandbyCluster restored, Set<Integer> owed, Set<Integer> excused) {
     long untilMs = world.millis() + PATIENCE_MS;
     for (long pauseMs = 2000; ; pauseMs *= 2) {
       world.runForMs(pauseMs);
@@ -124,7 +127,9 @@ private List<Integer> awaitWhole(StandbyCluster restored, Set<Integer> owed, Set
       List<Integer> torn = distinct.stream().filter(it -> !distinct.contains(-it)).toList();
       List<Integer> lost = owed.stream().filter(it -> !distinct.contains(it)).toList();
       List<Integer> open = Stream.concat(torn.stream(), lost.stream()).map(Math::abs).toList();
-if (excused.containsAll(open)) { return open; }
+      if (excused.containsAll(open)) {
+        return open;
+      }
       MixedWorkload.require(world.millis() < untilMs, "torn: " + torn + ", lost: " + lost);
     }
   }
