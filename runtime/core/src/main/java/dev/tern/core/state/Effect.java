@@ -115,6 +115,10 @@ public sealed interface Effect {
       return new Send(to, method, arguments, otherwise, player, doubt);
     }
 
+    public Send withArguments(byte[] others) {
+      return new Send(to, method, others, otherwise, player, doubt);
+    }
+
     public Send with(Doubt next) {
       return new Send(to, method, arguments, otherwise, player, next);
     }

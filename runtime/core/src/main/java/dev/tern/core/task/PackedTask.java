@@ -1,16 +1,23 @@
 package dev.tern.core.task;
 
+import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.CallId;
 import dev.tern.core.effects.TaskStarter;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.StoredOutcome;
+import dev.tern.core.state.Effect.Send;
+import dev.tern.core.state.StoredState;
+import dev.tern.core.task.StepRecord.Origin;
+import dev.tern.core.task.StepRecord.Vintage;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 
 /**
- * A task with its whole log, as it sleeps in its actor's header. *
+ * A task with its whole log, as it sleeps in its actor's header, or as a letter starts it. *
  *
  * @param records of the log, by their ids
  */
@@ -23,6 +30,37 @@ record PackedTask(TaskMark mark, Map<CallId, StoredOutcome> records) {
       records.put(CallId.read(in), StoredOutcome.read(in.readBytes()));
     }
     return new PackedTask(mark, records);
+  }
+
+  /** Its one step says nothing of its calls. */
+  static PackedTask startedBy(Send letter, Shard shard, long generation) {
+    Origin origin = Origin.drawnBy(shard.host());
+    InDoubtUpdate now =
+        new InDoubtUpdate(shard.host().cluster().region(), generation, shard.clockS());
+    StepRecord first =
+        new StepRecord(
+            origin,
+            TaskStep.ofOutcomes(List.of(), now),
+            Vintage.QUICK_ARRAYS,
+            letter.withArguments(StoredState.NO_BYTES),
+            null);
+    CallId id = CallId.namedOrRandom(null, shard.host().loop().random());
+    Function<Answer, StoredOutcome> lasting =
+        it -> new StoredOutcome(0, letter.method(), it, 0, StoredOutcome.Term.LASTING);
+    Map<CallId, StoredOutcome> records = new LinkedHashMap<>(2);
+    records.put(StepRecord.recordId(id, 0, 0), lasting.apply(first.toAnswer(shard)));
+    byte[] inMark = letter.arguments();
+    if (inMark.length > TaskMark.MOST_ARGUMENT_BYTES) {
+      records.put(
+          StepRecord.recordId(id, 0, StepRecord.ARGUMENTS),
+          lasting.apply(new Answer.Confirmed(0, inMark)));
+      inMark = null;
+    }
+    TaskName name = new TaskName(letter.to(), 0, id);
+    long dateMs = shard.forgotten().dateMs();
+    return new PackedTask(
+        new TaskMark(name, letter.method(), 0, letter.player(), dateMs, origin.wallMs(), inMark, 0),
+        records);
   }
 
   byte[] toBytes() {

@@ -89,7 +89,7 @@ public final class TaskFinisher implements ResidentTasks {
   @Override
   public void start(Effect.Send letter, Records records) {
     count(HostStats.Event.TASK_STARTED_BY_LETTER);
-    takeUp(TaskLog.beginningOf(shard, letter, records.location().generation()), 0, false, records);
+    takeUp(PackedTask.startedBy(letter, shard, records.location().generation()), 0, false, records);
   }
 
   @Override

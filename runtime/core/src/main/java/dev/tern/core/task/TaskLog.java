@@ -1,16 +1,17 @@
 package dev.tern.core.task;
 
+import static dev.tern.core.task.StepRecord.ARGUMENTS;
+import static dev.tern.core.task.StepRecord.OUTCOME;
+import static dev.tern.core.task.StepRecord.recordId;
+
 import dev.tern.api.spi.Answer;
-import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
 import dev.tern.core.SecretRandom;
 import dev.tern.core.call.CallDates;
 import dev.tern.core.call.CallMessage;
-import dev.tern.core.caller.Caller;
 import dev.tern.core.shard.CallAttempt;
-import dev.tern.core.shard.HostContext;
 import dev.tern.core.shard.HostStats;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.ShardClock;
@@ -19,14 +20,14 @@ import dev.tern.core.shard.StoredOutcome.Term;
 import dev.tern.core.shard.TaskKeyStamp;
 import dev.tern.core.shard.TaskStorage;
 import dev.tern.core.state.Effect.Send;
-import dev.tern.core.state.StoredState;
+import dev.tern.core.task.StepRecord.Origin;
+import dev.tern.core.task.StepRecord.Vintage;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -39,37 +40,6 @@ import org.jspecify.annotations.Nullable;
 final class TaskLog {
   /** Any later, a sweep may have begun on the steps, and the task is given up. */
   private static final long FINISHABLE_FOR_S = StoredOutcome.LASTING_S / 2;
-
-  /** These stand where a step's record has its index. */
-  private static final int OUTCOME = -1;
-
-  private static final int ARGUMENTS = -2;
-
-  /** Added to a step's {@link Vintage} if its digest follows, as it does from disk format 7 on. */
-  private static final int HAS_DIGEST = 0x40;
-
-  /** Added instead if it has {@linkplain TaskStep#onlyOutcomes only outcomes}. */
-  private static final int ONLY_OUTCOMES = 0x20;
-
-  /** Added to that, for the first step of a task that a letter started. The letter follows. */
-  private static final int HAS_LETTER = 0x10;
-
-  /** What the first run drew or read, and every later run takes over. */
-  private record Origin(long seed, long wallMs, int birthRegion) {}
-
-  /** What a task's updates have had since it began, and so must go on with. On disk by ordinal. */
-  private enum Vintage {
-    /** Disk format 4 or older, in which not every postmark was checked. */
-    NO_HOLDS,
-    HOLDS,
-    /** Disk format 5, the last in which a task with no key numbered its updates. */
-    HOLDS_AND_DAYS,
-    /** Disk format 7, the last whose digests mixed each element of an array twice. */
-    ALL_AWAITED,
-    QUICK_ARRAYS;
-
-    private static final Vintage[] ALL = values();
-  }
 
   private final Shard shard;
   private final TaskStorage storage;
@@ -125,12 +95,7 @@ final class TaskLog {
     this.outcomePlace = new TaskOutcomeLocation(storage, call, recordId(call.id(), 0, OUTCOME));
     this.beganInEra = era();
     this.runDateMs = shard.forgotten().dateMs();
-    HostContext host = shard.host();
-    this.origin =
-        new Origin(
-            host.loop().random().nextLong(),
-            host.regionClock().nowMs(),
-            Caller.birthRegion(host.cluster().region(), host.cluster().topology()));
+    this.origin = Origin.drawnBy(shard.host());
   }
 
   /** For a run that the shard starts by itself, which never begins a task anew. */
@@ -157,44 +122,9 @@ final class TaskLog {
                     : null));
   }
 
-  /** Returns the records with which a letter's task begins. They say nothing of its calls. */
-  static PackedTask beginningOf(Shard shard, Send letter, long generation) {
-    HostContext host = shard.host();
-    long wallMs = host.regionClock().nowMs();
-    int region = host.cluster().region();
-    Output out = new Output().writeLong(host.loop().random().nextLong()).writeLong(wallMs);
-    out.writeVarLong(Caller.birthRegion(region, host.cluster().topology()));
-    TaskStep.ofOutcomes(List.of(), new InDoubtUpdate(region, generation, shard.clockS()))
-        .write(out, host.wallClocks().now());
-    out.writeByte(Vintage.QUICK_ARRAYS.ordinal() | ONLY_OUTCOMES | HAS_LETTER);
-    withArguments(letter, StoredState.NO_BYTES).write(out);
-    TaskName name = new TaskName(letter.to(), 0, CallId.namedOrRandom(null, host.loop().random()));
-    Map<CallId, StoredOutcome> records = new LinkedHashMap<>(2);
-    BiConsumer<Integer, byte[]> add =
-        (index, value) ->
-            records.put(
-                recordId(name.id(), 0, index),
-                new StoredOutcome(
-                    0, letter.method(), new Answer.Confirmed(0, value), 0, Term.LASTING));
-    add.accept(0, out.toBytes());
-    boolean large = letter.arguments().length > TaskMark.MOST_ARGUMENT_BYTES;
-    if (large) {
-      add.accept(ARGUMENTS, letter.arguments());
-    }
-    byte[] inMark = large ? null : letter.arguments();
-    long dateMs = shard.forgotten().dateMs();
-    return new PackedTask(
-        new TaskMark(name, letter.method(), 0, letter.player(), dateMs, wallMs, inMark, 0),
-        records);
-  }
-
-  private static Send withArguments(Send it, byte[] arguments) {
-    return new Send(it.to(), it.method(), arguments, it.otherwise(), it.player());
-  }
-
   /** Null if a caller started the task. */
   @Nullable Send letter() {
-    return letter == null ? null : withArguments(letter, call.arguments());
+    return letter == null ? null : letter.withArguments(call.arguments());
   }
 
   /**
@@ -285,25 +215,15 @@ final class TaskLog {
   /** Adds a step to the open batch, or returns false if that cannot be done here and now. */
   boolean append(TaskStep step) {
     int index = amending && step.isAmendment() ? length - 1 : length;
-    Output out = new Output();
-    if (index == 0) {
-      out.writeLong(origin.seed()).writeLong(origin.wallMs()).writeVarLong(origin.birthRegion());
-    }
-    step.write(out, shard.host().wallClocks().now());
-    if (step.digest() instanceof CallsDigest digest) {
-      digest.write(out.writeByte(vintage.ordinal() | HAS_DIGEST));
-    } else {
-      out.writeByte(vintage.ordinal() | (step.onlyOutcomes() ? ONLY_OUTCOMES : 0));
-    }
-    if (numbersUpdates()) {
-      out.writeVarLong(floor);
-    }
+    StepRecord record =
+        new StepRecord(
+            index == 0 ? origin : null, step, vintage, null, numbersUpdates() ? floor : null);
     // A task that awaits this one may come back at any time, and must find that it has begun.
     Term term = index == 0 && call.id().awaited() ? Term.AWAITED : Term.LASTING;
     if (!takesWrites()) {
       return false;
     }
-    records.put(stepId(index), keep(stepId(index), new Answer.Confirmed(0, out.toBytes()), term));
+    records.put(stepId(index), keep(stepId(index), record.toAnswer(shard), term));
     if (index == 0) {
       putMark();
     }
@@ -481,12 +401,13 @@ final class TaskLog {
               memory.outdatedIn(era()) && storage.hasSurvivedSince(memory.era()) && !isNested();
           Answer found = outlived ? memory.answerTo(call) : answerFrom(memory);
           if (found instanceof Answer.Confirmed stored) {
-            Input in = new Input(Objects.requireNonNull(stored.result()));
+
             records.put(stepId(length), memory);
-            if (length++ == 0) {
-              origin = new Origin(in.readLong(), in.readLong(), in.readVarInt());
-            }
             long ageS = memory.ageS(shard.clockS());
+            StepRecord record =
+                StepRecord.read(
+                    Objects.requireNonNull(stored.result()), length++ == 0, shard, ageS);
+            origin = Objects.requireNonNullElse(record.origin(), origin);
             if (ageS > FINISHABLE_FOR_S) {
               then.accept(giveUp());
               return;
@@ -496,17 +417,10 @@ final class TaskLog {
               then.accept(UnfinishedTaskAnswers.END_LOST);
               return;
             }
-            TaskStep step =
-                TaskStep.read(in, shard.clockS(), ageS, shard.host().wallClocks().now());
-            int marked = in.remaining() > 0 ? in.readByte() : Vintage.NO_HOLDS.ordinal();
-            vintage = Vintage.ALL[marked & ~(HAS_DIGEST | ONLY_OUTCOMES | HAS_LETTER)];
-            letter = (marked & HAS_LETTER) != 0 ? Send.read(in) : letter;
-            if ((marked & HAS_DIGEST) != 0) {
-              step = step.withDigest(CallsDigest.read(in));
-            } else if ((marked & ONLY_OUTCOMES) != 0) {
-              step = TaskStep.ofOutcomes(step.heard(), step.sent());
-            }
-            floor = in.remaining() > 0 ? in.readVarLong() : call.floor();
+            TaskStep step = record.step();
+            vintage = record.vintage();
+            letter = record.letter() != null ? record.letter() : letter;
+            floor = Objects.requireNonNullElse(record.floor(), call.floor());
             earlier.add(step);
             outlivedRestore = outlived ? length : outlivedRestore;
             if (outlived && earlier.getFirst().predatesDigests()) {
@@ -632,11 +546,5 @@ final class TaskLog {
     CallId id = recordId(call.id(), index == 0 ? 0 : origin.seed(), index);
     // It is awaited as the outcome is, and so must be forgotten with the same day.
     return index == 0 && call.id().day() > 0 ? id.asAwaited(call.id().day()) : id;
-  }
-
-  private static CallId recordId(CallId task, long seed, int index) {
-    Output out = new Output().writeLong(seed).writeInt(index);
-    task.write(out);
-    return CallId.digestOf(out.toBytes());
   }
 }

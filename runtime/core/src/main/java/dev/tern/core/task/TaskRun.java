@@ -17,7 +17,6 @@ import dev.tern.core.shard.CallAttempt;
 import dev.tern.core.shard.HostStats;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.SlowCalls;
-import dev.tern.core.shard.TaskStorage;
 import dev.tern.core.state.Effect.Send;
 import dev.tern.core.state.LiveState;
 import dev.tern.core.task.RunEnding.Cause;
@@ -48,9 +47,6 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run, TimeLimits.Run {
   /** Any later, an update that another run of the task made may have been forgotten. */
   private static final long LONGEST_RUN_MS = 3 * 60_000;
 
-  /** A task that has nothing to do for so long leaves memory. */
-  private static final long SHORTEST_ABSENCE_MS = 10_000;
-
   private final Shard shard;
   private final CallAttempt first;
   private final ActorType<?> type;
@@ -66,15 +62,12 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run, TimeLimits.Run {
   private final TimeLimits limits;
   private final RunCloser closer;
   private final TaskReplay replay;
+  private final HeaderTurns header;
   private final long beganMs;
 
   private RunPhase phase = new Replaying();
   private boolean hasReadLog;
   private boolean advancing;
-  private boolean awaitsHeader;
-
-  /** Null except within a turn of the actor. */
-  private TaskStorage.@Nullable Header header;
 
   private @Nullable CompletableFuture<byte[]> running;
 
@@ -103,6 +96,7 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run, TimeLimits.Run {
     this.sender = new TaskSender(shard, turns, log, exposures, relays, this);
     this.limits = new TimeLimits(shard, turns, this);
     this.closer = new RunCloser(shard.host().stats(), log, nextStep, onEnd);
+    this.header = new HeaderTurns(shard, log, closer, this::advance);
     this.replay = new TaskReplay(shard, log, code, open, nextStep, exposures, closer, this);
   }
 
@@ -452,45 +446,16 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run, TimeLimits.Run {
       logStep();
     } else if (open.areAllHeldUp()) {
       heldUp();
-    } else if (sleepMs() >= SHORTEST_ABSENCE_MS && !open.hasUnloggedResult()) {
-      sleep();
-    }
-  }
-
-  private long sleepMs() {
-    long untilMs = open.idleUntilMs();
-    return untilMs == TaskCall.AT_ONCE ? 0 : untilMs - shard.host().regionClock().nowMs();
-  }
-
-  /** Leaves the task in its actor's header if that can be, and otherwise with its mark. */
-  private void sleep() {
-    nextStep.keepAnswers();
-    if (nextStep.isDue()) {
-      advanceSoon();
-    } else if (!log.isCurrent()) {
-      abandon();
-    } else if (header != null || !awaitHeader()) {
-      if (header != null && log.putAway(header, open.idleUntilMs())) {
-        count(HostStats.Event.TASK_PUT_AWAY);
+    } else if (header.isFarOff(open.idleUntilMs()) && !open.hasUnloggedResult()) {
+      nextStep.keepAnswers();
+      if (nextStep.isDue()) {
+        advanceSoon();
+      } else if (log.isCurrent()) {
+        header.sleepUntil(open.idleUntilMs());
       } else {
-        log.renew();
+        abandon();
       }
-      closer.sleep(Math.max(1, sleepMs()));
     }
-  }
-
-  /** Has the run advance within a turn of its actor, or returns false if that has no header. */
-  private boolean awaitHeader() {
-    awaitsHeader = awaitsHeader || log.awaitHeader(this::advanceWith);
-    return awaitsHeader;
-  }
-
-  private void advanceWith(TaskStorage.Header ofActor) {
-    awaitsHeader = false;
-
-    header = ofActor;
-    advance();
-    header = null;
   }
 
   /** Work that the code did not await holds up the task's end, and not its callers. */
@@ -528,7 +493,7 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run, TimeLimits.Run {
       return;
     }
     // A step may run an update of the actor, which must not come in the midst of its turn.
-    if (shard.batchFull() || header != null) {
+    if (shard.batchFull() || header.isAtHand()) {
       shard.afterCommit(this::advanceSoon);
     } else if (nextStep.write() instanceof List<TaskCall> logged) {
       noteWork();
@@ -570,11 +535,11 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run, TimeLimits.Run {
   private void finish(Answer outcome) {
     Check.that(nextStep.calls().isEmpty(), "a task ends with calls that are not in its log");
     Send returned = isFailure(outcome) ? log.letter() : null;
-    if (returned != null && header == null && log.isCurrent()) {
-      awaitHeader();
+    if (returned != null && !header.isAtHand() && log.isCurrent()) {
+      header.await();
     } else if (log.finish(outcome, closer.isHeard())) {
       if (returned != null) {
-        Objects.requireNonNull(header).rejected(returned, phase instanceof Halted);
+        header.rejected(returned, phase instanceof Halted);
       }
       releases.finished();
       closer.answerAfterCommit(log.unlessOutdated(outcome));

@@ -14,14 +14,17 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** The kit skips idle time, and all that waits still comes when it is due. */
 final class SkippedTimeTest {
   @ParameterizedTest
-  @CsvSource({"1, 1", "3, 3"})
-  void aSeasonOfNinetyDaysPassesInFewSteps(int regions, int nodes) {
+  @CsvSource({"1, 1, false", "3, 3, false", "3, 1, true"})
+  void aSeasonOfNinetyDaysPassesInFewSteps(int regions, int nodes, boolean standbys) {
     try (SimulatedTern tern =
         new SimulatedTern(
             List.of("a", "b", "c").subList(0, regions),
             nodes,
             1,
             List.of(SeasonType.INSTANCE, SharedSeasonType.INSTANCE))) {
+      if (standbys) {
+        tern.startStandbys();
+      }
       SeasonRef season = SeasonRef.of(tern.in("a"), "s");
       season.begin().join();
       SharedSeasonRef shared = SharedSeasonRef.of(tern.in("a"), "s");
