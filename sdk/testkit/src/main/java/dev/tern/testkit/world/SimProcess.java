@@ -17,6 +17,9 @@ public final class SimProcess {
     STORE
   }
 
+  /** One of the {@link World#counters}. */
+  public static final String CLOCK_STEPPED = "clock: stepped";
+
   private static final long WALL_ORIGIN_MS = 1_800_000_000_000L;
   private static final long MAX_BLOCKING_NANOS = 100 * World.MS;
   private static final long MAX_TIMER_LAG_NANOS = 200_000;
@@ -116,6 +119,7 @@ public final class SimProcess {
   }
 
   public void stepWallClock(long ms) {
+    world.count(CLOCK_STEPPED);
     wallStepMs += ms;
   }
 
