@@ -37,6 +37,9 @@ Two is what the bench's control takes, and the least that a replicated store all
 
 None of these could be timed by itself: one machine has no such round trips, and its kernel cannot delay packets.
 
+Together, in one run at full size with a group for each node, a commit's median was **7 to 9 ms** on sound machines whose two loops were lightly loaded. Where the loops were 60 to 75% busy it was 12 to 20,
+and over 30 where a group's other members were starved. These are the hosts' own histograms, over a minute. The run did not pass.
+
 ## Not built
 
 | option | why not |
@@ -58,6 +61,12 @@ Loads took longer than a call may, so calls timed out by tens of thousands a sec
 - **Each message of reads now goes to the replica that would answer first,** by its round trip and the reads that it owes. A host's own replica is still asked until it owes some 30 to 130.
 - **Slow machines are [left less readily](slow-machines.md#moving-less),** so a failover seldom meets a move.
 - **After a takeover a host refuses only the cold calls that it could not answer in time.** It used to refuse nearly all of them for a second, once any was too many.
+
+In the third run no reader was saturated. Its logs and counters showed two more faults, whose fixes only tests have tried.
+
+- **A new leader handed the group back to the dead one,** whose last report still said that it hosted the shards. The group took no writes until that was given up. A leader now asks a member before it hands over to it.
+- **Nodes that had been emptied as slow inherited nearly everything.** One got 84 of 107 shards, and refused 176,000 calls, while five full nodes got none. Calls for players of that region waited up to 7 s.
+  A lost node's shards no longer go straight to a home that is under half as loaded as the median host. And an heir may go 35% above the median heir, where the limit was by the mean.
 
 ## Shorter timers
 

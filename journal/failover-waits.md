@@ -41,7 +41,7 @@ Leases have since made that patch harmless ([T4](bugs/T4-planted-bugs-that-nothi
 then got all the rest. Hosts now greet a new coordinator with their last sample, and a shard that nobody has reported counts as the median.
 
 **Heirs share equally.** Filling the lightest hosts to one level gave everything to a node that had just returned, whose code is not yet compiled. That grew worse
-once such a node took its shards back slowly. Now each heir takes an equal part, unless that leaves the others more than 35% above the level.
+once such a node took its shards back slowly. Now each heir takes an equal part, unless that leaves the others more than 35% above the level, or [the median](commit-hops.md#a-failover-at-full-size).
 
 **Connections abroad are kept open.** A host spoke only to those abroad that share its shards. After the first failover of one run, a host abroad learned of the heir 200 ms after its neighbours, which
 is two round trips, as opening a connection takes. Each host now pings every host of a region of up to 40, once in 15 s. We did not measure this by itself.

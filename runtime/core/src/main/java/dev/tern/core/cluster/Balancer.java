@@ -79,8 +79,12 @@ final class Balancer {
     return workPerS[shard];
   }
 
-  /** Finds an owner for every shard that has none. Any heir may be pressed by what it gets. */
-  void place(AssignmentDraft layout, List<Address> hosts) {
+  /**
+   * Finds an owner for every shard that has none. Any heir may be pressed by what it gets.
+   *
+   * @param draining the hosts that give their shards up at a pace
+   */
+  void place(AssignmentDraft layout, List<Address> hosts, List<Address> draining) {
     if (layout.home(0) == null) {
       List<Address> order = besideReplicas(hosts);
       for (int shard = 0; shard < Limits.SHARDS; shard++) {
@@ -89,8 +93,14 @@ final class Balancer {
     }
     HostLoads scales = weighForHeirs(layout, hosts);
     List<Integer> orphans = new ArrayList<>();
+    // A home that has been emptied takes its shards back at its own pace, and not all at once.
+    double filled = scales.load(median(scales.poolLightestFirst())) / 2;
     for (int shard = 0; shard < Limits.SHARDS; shard++) {
-      if (layout.owner(shard) == null && roomAtHome(scales, shard)) {
+      boolean sudden =
+          layout.lastOwner(shard) instanceof Member last && !draining.contains(last.address());
+      if (layout.owner(shard) == null
+          && roomAtHome(scales, shard)
+          && (!sudden || scales.load(scales.home(shard)) >= filled)) {
         scales.lend(shard, scales.home(shard));
       } else if (layout.owner(shard) == null) {
         orphans.add(shard);
@@ -99,14 +109,17 @@ final class Balancer {
     // In a stretch, a hot shard would fit no heir, and leave all that follow it to the last one.
     for (int shard : orphans.stream().filter(scales::hot).toList()) {
       // Not the lightest host, which may have just returned.
-      List<Integer> pool = scales.poolLightestFirst();
-      scales.lend(shard, pool.get((pool.size() - 1) / 2));
+      scales.lend(shard, median(scales.poolLightestFirst()));
       orphans.removeIf(it -> it == shard);
       scales = weighForHeirs(layout, hosts);
     }
     if (!orphans.isEmpty()) {
       spread(scales, orphans);
     }
+  }
+
+  private static int median(List<Integer> lightestFirst) {
+    return lightestFirst.get((lightestFirst.size() - 1) / 2);
   }
 
   /** Orders the hosts so that each node's run of shards has a replica on it, if that can be. */
@@ -164,7 +177,9 @@ final class Balancer {
     int wanted = (int) Math.ceil(HEIRS_PER_HOST * left / scales.mean());
     List<Integer> heirs = pool.subList(0, Math.min(wanted, Math.min(pool.size(), orphans.size())));
     double total = left + heirs.stream().mapToDouble(scales::load).sum();
-    double ceiling = (1 + HEIR_BAND) * total / heirs.size();
+    // A few empty hosts would pull the mean so low that the others took nothing.
+    double usual = Math.max(total / heirs.size(), scales.load(median(heirs)));
+    double ceiling = (1 + HEIR_BAND) * usual;
     int next = 0;
     for (int i = 0; i < heirs.size(); i++) {
       int heir = heirs.get(i);

@@ -416,7 +416,13 @@ final class Coordinator {
       }
     }
     if (!takers.isEmpty()) {
-      balancer.place(layout, takers);
+      balancer.place(
+          layout,
+          takers,
+          roll.entries().stream()
+              .filter(it -> it.draining)
+              .map(FailureDetector.Entry::address)
+              .toList());
       for (FailureDetector.Entry entry : roll.entries()) {
         if (entry.draining && !entry.stalled && !roll.benched(entry)) {
           drainPacer.holdBack(

@@ -96,6 +96,28 @@ final class BalanceTest {
   }
 
   @Test
+  void norDoAFewEmptyNodesAmongManyFullOnes() {
+    List<Node> nodes = world.serving("a", 9, 2);
+    List<Node> others = World.without(nodes, World.coordinator(nodes));
+    List<Node> empty = others.subList(0, 3);
+    Node lost = others.getLast();
+    empty.forEach(Node::kill);
+    world.run(20_000);
+    empty.forEach(Node::start);
+    world.within(10_000, () -> empty.stream().noneMatch(it -> it.shards().isEmpty()));
+    List<Integer> orphans = lost.shards();
+
+    lost.kill();
+    world.within(500, () -> World.serveAll(World.without(nodes, lost)));
+
+    assertThat(empty)
+        .allSatisfy(
+            it ->
+                assertThat(it.shards().stream().filter(orphans::contains).count())
+                    .isLessThan(orphans.size() / 5));
+  }
+
+  @Test
   void theShardsThatAreLostWithAHotOneAreStillSharedOut() {
     List<Node> nodes = world.serving("a", 6, 3);
     Node lost = World.without(nodes, World.coordinator(nodes)).getLast();

@@ -24,6 +24,23 @@ final class LeaderBesideHostsTest {
         });
   }
 
+  @Test
+  void aHostThatHasJustDiedIsNotHandedTheGroup() {
+    ScriptedStore.play(
+        (cluster, _) -> {
+          cluster.world.runForMs(8000);
+          StoreMachine host = ScriptedStore.leaderFirst(cluster).getLast();
+          host(host, Limits.SHARDS);
+          cluster.world.runForMs(cluster.world.random().nextInt(2000));
+          StoreMachine leader = ScriptedStore.leaderFirst(cluster).getFirst();
+          if (leader != host) {
+            host.halt(true);
+            assertThat(cluster.world.runUntil(() -> !ScriptedStore.leads(leader), 5000)).isFalse();
+            host.start();
+          }
+        });
+  }
+
   private static void host(StoreMachine machine, int count) {
     BitSet shards = new BitSet();
     shards.set(0, count);

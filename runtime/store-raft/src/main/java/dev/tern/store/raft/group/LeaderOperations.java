@@ -35,6 +35,7 @@ final class LeaderOperations {
   private long rosterTerm;
   private @Nullable Consumer<ReplicaResult> changeCallback;
   private long syncLimitMs;
+  private int awaited;
   private int slowTicks;
   private boolean handedOver;
 
@@ -97,7 +98,17 @@ final class LeaderOperations {
     }
   }
 
+  /**
+   * Asks the member first. One that has just died may still be planned for, and JRaft takes no
+   * write until it gives such a hand-over up.
+   */
   void handOverTo(Address successor) {
+    if (!successors.isOpen()) {
+      ask(List.of(successor), Long.MAX_VALUE);
+    }
+  }
+
+  private void transferTo(Address successor) {
     Status status = engine.node.transferLeadershipTo(PeerIds.peer(successor));
     handedOver |= status.isOk();
     LOG.info("Handing group {} over to {}: {}", context.settings().name(), successor, status);
@@ -117,12 +128,17 @@ final class LeaderOperations {
   }
 
   private void seekSuccessor(long maxSyncMs) {
+    ask(engine.members(), maxSyncMs);
+  }
+
+  private void ask(List<Address> members, long maxSyncMs) {
     syncLimitMs = maxSyncMs;
-    successors.ask(engine.members());
+    awaited = (int) members.stream().filter(it -> !it.equals(context.self())).count();
+    successors.ask(members);
   }
 
   void take(RaftEnvelope answer) {
-    if (successors.take(answer) && successors.answers().size() >= engine.members().size() - 1) {
+    if (successors.take(answer) && successors.answers().size() >= awaited) {
       choose();
     }
   }
@@ -158,7 +174,7 @@ final class LeaderOperations {
         .filter(it -> it.getValue().syncMs() <= syncLimitMs)
         .max(Map.Entry.comparingByValue(fitness))
         .map(Map.Entry::getKey)
-        .ifPresent(this::handOverTo);
+        .ifPresent(this::transferTo);
     successors.close();
   }
 
