@@ -85,9 +85,9 @@ final class JournalSender extends LinkFlow {
     if (news.round() != round || news.position() < journal.resolved()) {
       return;
     }
-    if (news.fate() != Received.Fate.KNOWN) {
+    if (news.reason() != Received.Reason.KNOWN) {
       forgetSent();
-      enter(news.fate() == Received.Fate.NO_ROOM ? State.REFUSED : State.SENDING);
+      enter(news.reason() == Received.Reason.NO_ROOM ? State.REFUSED : State.SENDING);
     }
     skipThrough(news.position());
     send();

@@ -186,7 +186,7 @@ public record ShardEnvelope(int from, int to, int shard, CommitStamp postmark, S
       case ShardMessage.LastClaim it -> it.position().write(begin(53, it, out));
       case Received it -> {
         begin(70, it, out).writeVarLong(it.round()).writeVarLong(it.position());
-        out.writeByte(it.fate().ordinal()).writeVarLong(it.storeLagMs());
+        out.writeByte(it.reason().ordinal()).writeVarLong(it.storeLagMs());
       }
       case Results it ->
           begin(71, it, out)
@@ -323,7 +323,7 @@ public record ShardEnvelope(int from, int to, int shard, CommitStamp postmark, S
               ActorId.read(in),
               in.readVarInt(),
               in.readVarLong(),
-              in.readEnum(Received.Fate.values()),
+              in.readEnum(Received.Reason.values()),
               in.readVarLong());
       case 71 -> new Results(ActorId.read(in), in.readVarInt(), in.readVarLong(), in.readBytes());
       case 72 ->

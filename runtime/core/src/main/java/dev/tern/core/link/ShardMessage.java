@@ -305,10 +305,10 @@ public sealed interface ShardMessage {
    * @param round the submission's
    * @param storeLagMs how long the sequencer's commits take at present
    */
-  record Received(ActorId actor, int round, long position, Fate fate, long storeLagMs)
+  record Received(ActorId actor, int round, long position, Reason reason, long storeLagMs)
       implements ToCopy {
     /** Why the batch was not taken. */
-    public enum Fate {
+    public enum Reason {
       KNOWN,
       BEHIND_A_GAP,
       NO_ROOM

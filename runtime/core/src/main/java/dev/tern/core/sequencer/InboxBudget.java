@@ -68,14 +68,15 @@ public final class InboxBudget {
     from.redirectedRound = refused.round();
     from.redirectedAtMs = nowMs;
     UpdateBatch batch = UpdateBatch.of(refused.batch());
-    Received.Fate fate =
+    Received.Reason reason =
         batch.last() <= from.received
-            ? Received.Fate.KNOWN
+            ? Received.Reason.KNOWN
             : batch.first() > from.received + 1
-                ? Received.Fate.BEHIND_A_GAP
-                : Received.Fate.NO_ROOM;
+                ? Received.Reason.BEHIND_A_GAP
+                : Received.Reason.NO_ROOM;
     shard.send(
-        from.region, new Received(id, refused.round(), from.received, fate, shard.exit().lagMs()));
+        from.region,
+        new Received(id, refused.round(), from.received, reason, shard.exit().lagMs()));
   }
 
   void split(UpdateBatch whole, UpdateBatch head, UpdateBatch rest) {

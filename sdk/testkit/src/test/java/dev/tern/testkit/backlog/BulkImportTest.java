@@ -88,7 +88,11 @@ final class BulkImportTest {
     run(3000);
     cluster.links().remove(PARTITION);
     long mostBytes = 0;
-    for (int ms = 0; ms < 60_000 && cluster.backlog() > 0; ms += 2) {
+    // The backlog does not count the updates of dormant copies.
+    for (int ms = 0;
+        ms < 60_000
+            && (cluster.backlog() > 0 || cluster.count(HostStats.Event.UPDATE_SEQUENCED) < ACTORS);
+        ms += 2) {
       world.runForMs(2);
       mostBytes = Math.max(mostBytes, homeNode.awakeBytes());
     }

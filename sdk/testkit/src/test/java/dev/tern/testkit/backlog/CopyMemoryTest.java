@@ -44,19 +44,14 @@ final class CopyMemoryTest {
 
   @Test
   void aCutOffRegionStillAcceptsASmallUpdateOfSuchAView() {
-    vaults.partition();
-    for (int i = 0; i < 140; i++) {
-      vaults.submit(vaults.away, VaultRef.Requests.keep(KEY, new byte[100_000]));
-      vaults.world.runForMs(20);
-    }
-    vaults.world.runForMs(3000);
+    overfillInACut();
 
     assertThat(vaults.ask(VaultRef.Requests.enter(KEY))).isInstanceOf(Answer.Tentative.class);
   }
 
   @Test
   void untilSmallUpdatesHaveAddedAMegabyteOrTwo() {
-    aCutOffRegionStillAcceptsASmallUpdateOfSuchAView();
+    overfillInACut();
     List<Answer> answers = new ArrayList<>();
     for (int i = 0; i < 2500; i++) {
       answers.add(vaults.ask(VaultRef.Requests.keep(KEY, new byte[1000])));
@@ -155,6 +150,15 @@ final class CopyMemoryTest {
     assertThat(answers).hasSize(6000);
     answers.removeIf(Answer.Tentative.class::isInstance);
     assertThat(answers).hasSizeLessThan(3000).allSatisfy(it -> assertOverloaded(it, "no memory"));
+  }
+
+  private void overfillInACut() {
+    vaults.partition();
+    for (int i = 0; i < 140; i++) {
+      vaults.submit(vaults.away, VaultRef.Requests.keep(KEY, new byte[100_000]));
+      vaults.world.runForMs(20);
+    }
+    vaults.world.runForMs(3000);
   }
 
   /** The sequencers are unknown, so each call waits until it is almost a second old. */
