@@ -4,6 +4,7 @@ import dev.tern.api.Actor;
 import dev.tern.api.Instances;
 import dev.tern.api.Query;
 import dev.tern.api.Update;
+import java.util.Arrays;
 import java.util.SplittableRandom;
 
 /** A large state, of which each update changes a little. */
@@ -27,6 +28,11 @@ public class Mural {
   @Update
   public void repaint() {
     new SplittableRandom(++strokes).nextBytes(wall);
+  }
+
+  @Query
+  public long digest() {
+    return Arrays.hashCode(wall) + strokes;
   }
 
   @Query
