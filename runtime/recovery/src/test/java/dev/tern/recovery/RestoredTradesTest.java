@@ -1,6 +1,7 @@
 package dev.tern.recovery;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.function.Predicate.not;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -29,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -273,13 +275,11 @@ final class RestoredTradesTest {
     IntStream.range(0, trades)
         .forEach(_ -> south.confirm(Merchants.deal(0, 0, "m" + SOUTH, LONG_KEY)));
     drill.world.runForMs(10_000);
-    ToIntFunction<String> records =
+    Function<String, List<byte[]>> rows =
         region ->
-            drill
-                .region(region)
-                .store()
-                .keys(idOf(SOUTH).shard(), StoreKeys.trades(idOf(SOUTH)))
-                .size();
+            drill.region(region).store().keys(idOf(SOUTH).shard(), StoreKeys.trades(idOf(SOUTH)));
+    ToIntFunction<String> records =
+        region -> (int) rows.apply(region).stream().filter(not(StoreKeys::isTaskPartner)).count();
 
     drill
         .client("east")
@@ -296,6 +296,10 @@ final class RestoredTradesTest {
 
     assertThat(records.applyAsInt("east")).isLessThan(trades);
     assertThat(records.applyAsInt("west")).isEqualTo(trades);
+    assertThat(rows.apply("west"))
+        .filteredOn(StoreKeys::isTaskPartner)
+        .singleElement()
+        .matches(StoreKeys::isRegionContact);
   }
 
   @Test
