@@ -43,9 +43,26 @@ After any failure the source's leader, whoever that is by then, logs `Refuse` in
 - **A backup** follows a shard from its founding group through the views of one cut. Group 0 says how many groups were open at the cut.
 - **An erasure** purges every group in which the shard could ever belong, since one that does not serve it still logs what it is sent.
 
+## From 3 nodes to 24 and back
+
+`GrowthIT` with `-Dtern.growth.nodes=24`: 24 callers at about 70 calls a second in all, and every process on four cores that others used too. Twenty-one nodes were then drained together.
+
+| run | while it grew to 8 groups | until it had shrunk, those included |
+| --- | --- | --- |
+| 1 | 4,358 calls, none failed, the slowest 467 ms | 6,152 calls, **one refused** after 1.6 s |
+| 2 | 4,859 calls, none failed, the slowest 445 ms | 6,639 calls, none failed, the slowest **4.9 s** |
+
+Neither wait is explained. With six nodes, the slowest of 3,400 calls took 167 and 248 ms. The last doubling took about 17 s from its plan to its last move.
+
+## Deleted rows
+
+Merges follow the count of new files, so a replica with few writes never dropped what was deleted: 605 MiB of 605 stayed. RocksDB's count of tombstones says nothing of their rows' size, and misses replaced rows.
+So `SpaceSurvey` compares what 16 shards take in the files with what a scan of them finds, and the files are rewritten if 40% is waste. That is below the half which a doubling leaves behind. Then 11 MiB of 547 stayed.
+
 ## Wrong guesses
 
 - The earlier design compared cold starts in a standby that was filled in mid-move. A fill does not copy that row, so the standby would never have taken the shard. The rules now go only by what a fill copies.
 - It purged only groups that had served the shard, and a standby's stopped disks could hold a shard in no group.
 - It kept one commit pipeline for each founding group, so a host of a grown region had one commit in flight, and one slow group held up all.
 - An erasure's mark was logged in an idle group only until its leader was clean. A follower's log goes only as it grows, so 7 of 500 seeds never finished.
+- The simulator's secret had the key of the erasure's mark, so a lagging replica seemed to have passed the mark. The first 1,700 seeds ran so.
