@@ -52,7 +52,7 @@ After any failure the source's leader, whoever that is by then, logs `Refuse` in
 | 1 | 4,358 calls, none failed, the slowest 467 ms | 6,152 calls, **one refused** after 1.6 s |
 | 2 | 4,859 calls, none failed, the slowest 445 ms | 6,639 calls, none failed, the slowest **4.9 s** |
 
-Neither wait is explained. With six nodes, the slowest of 3,400 calls took 167 and 248 ms. The last doubling took about 17 s from its plan to its last move.
+Neither wait is explained. With six nodes, the slowest of 3,400 calls took 167 and 248 ms. The last doubling took 18 s from its plan to its last move.
 
 ## Deleted rows
 
