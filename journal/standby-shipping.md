@@ -65,7 +65,7 @@ Even with [early messages](early-messages.md), a payout between Oregon and Sydne
 | its disks are | when | the region |
 | --- | --- | --- |
 | short | it gives way | counts it as silent, so every rule for a holder that is away applies. A standby is succeeded after 10 s, and not ten minutes. |
-| tight | a third full, or with large disks half | moves its standby to a region that holds fewer copies, at any distance. Each move evens the counts, so they come to rest. |
+| tight | a third full, or with large disks half | moves a standby that shares them to a region that holds no copy, at any distance. It starts no copy anywhere else. |
 
 A standby is chosen while all disks are empty, so room at that time says nothing. A rule by the rate of growth would move sooner, but logs swing by gigabytes. A fresh spare in place of a full one must be sent all that filled the first.
 Within a region, a guest store counts the replicas of the holder and of the guests named before it, and leaves a node that is short for one that is ample.

@@ -12,4 +12,13 @@ Virginia held two standbys, of about 7 GB a node each, beside its own 5. A follo
 
 **Fix** Each answer of a holder says whether its disks are ample, tight or short. [The design's page](../standby-shipping.md#spreading-and-giving-way) has the rules.
 
+**The first fix made it worse.** In a third run at full size it changed holders 70 times in 14 minutes. Successors were filled in regions that had a copy already, whose disks then stopped that one. Two regions' gates stayed shut for good.
+After the final power cut those gates held their answers as witnesses, so no region served again. Three things changed.
+
+- Holders that lack disk are given up, whatever is marked. That costs the marked calls and the promotion, until there is room. The standby keeps its copy.
+- Once a holder is tight, a new copy goes only to a region that has none.
+- A successor that was named in a silence takes over only if the standby is still silent or 3 s behind. It had been half a second, which any load exceeds.
+
+A witness's answer still waits at its gate. One that passed would let a site that was fenced, and has started again, vouch for others with marks that its successor has overtaken.
+
 **Test** `HolderRoomTest`, `GuestRoomTest`, the case `full` of `StandbyTest`, and the fault `HOLDERS_LACK_ROOM` of the standby seeds.

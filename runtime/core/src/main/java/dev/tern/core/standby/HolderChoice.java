@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntToLongFunction;
+import java.util.stream.Stream;
 
 /**
  * Which regions a region would have as its standby and its spare: those that it has, while they
@@ -55,7 +56,9 @@ record HolderChoice(
   int standby(int shunned) {
     int present = eligible(plan.region()) ? plan.region() : 0;
     boolean stays = present != shunned && heardWithin(present, KEPT_THROUGH_MS);
-    int best = stays || bestBut(present) == 0 ? present : bestBut(present);
+    int other = bestBut(present);
+    boolean onlyFull = present != 0 && standbyRoom == DiskRoom.SHORT && !mayTakeCopy(other);
+    int best = stays || other == 0 || onlyFull ? present : other;
     return best == 0 ? leaver() : best;
   }
 
@@ -94,12 +97,23 @@ record HolderChoice(
             < presentMs + sharingMs(plan.region());
   }
 
-  /** Whether the standby's disks are filling, and another region holds fewer copies. */
+  /** Whether the standby shares disks that are filling, while another region holds no copy. */
   boolean anotherIsRoomier() {
-    int other = bestBut(plan.region());
+    boolean filling = plan.successor() != 0 && plan.successor() != plan.region();
     return standbyRoom == DiskRoom.TIGHT
-        && other != 0
-        && otherCopiesAt(other) < otherCopiesAt(plan.region());
+        && otherCopiesAt(plan.region()) > 0
+        && mayTakeCopy(filling ? plan.successor() : bestBut(plan.region()));
+  }
+
+  /**
+   * Where one holder's disks are filling, others are likely to be. A second copy would then only
+   * stop the first.
+   */
+  boolean mayTakeCopy(int id) {
+    return id != 0
+        && (standbyRoom == DiskRoom.AMPLE
+            || othersPlans()
+                .noneMatch(it -> it.site() == id || it.region() == id || it.successor() == id));
   }
 
   /** Unlike one that is away, such a standby is not likely to go on by itself. */
@@ -112,11 +126,13 @@ record HolderChoice(
   }
 
   private long otherCopiesAt(int holder) {
+    return othersPlans().filter(it -> it.site() == holder || comingStandby(it) == holder).count();
+  }
+
+  private Stream<Standby> othersPlans() {
     return topology.regions().stream()
         .filter(it -> it.id() != own && !it.standing().gone())
-        .map(Topology.Region::standby)
-        .filter(it -> it.site() == holder || comingStandby(it) == holder)
-        .count();
+        .map(Topology.Region::standby);
   }
 
   private static int comingStandby(Standby of) {

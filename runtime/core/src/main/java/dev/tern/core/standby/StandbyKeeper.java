@@ -97,6 +97,7 @@ public final class StandbyKeeper {
   private long startedAtMs;
   private long inTimeAtMs;
   private long forkedSinceMs = Long.MAX_VALUE;
+  private long outOfRoomSinceMs = Long.MAX_VALUE;
   private boolean ticking;
   private boolean beginning;
   private boolean proposing;
@@ -156,6 +157,7 @@ public final class StandbyKeeper {
     Standby plan = gate.plan();
     if (stored.term() != plan.term()) {
       stored = LogVector.startOf(plan.term());
+      outOfRoomSinceMs = Long.MAX_VALUE;
       forkedSinceMs = Long.MAX_VALUE;
       newUntilMs =
           plan.term() == 1 || plan.region() == 0 ? loop.millis() + FOUNDING_MS : newUntilMs;
@@ -221,7 +223,7 @@ public final class StandbyKeeper {
             cluster.topology(),
             cluster.region(),
             plan,
-            rooms.silencing(cluster.links(), loop.millis()),
+            plan.region() == 0 ? cluster.links() : rooms.silencing(cluster.links(), loop.millis()),
             leastRoundTripMs,
             rooms.of(plan.region()));
     if (choice.standbyRoom() != DiskRoom.AMPLE) {
@@ -235,6 +237,7 @@ public final class StandbyKeeper {
     if (!stalls && !ownsShardZero()) {
       return;
     }
+    boolean outOfRoom = isOutOfRoom(choice, stalls);
     int standby =
         choice.standby(any(StandbyKeeper::isOverdue) || isOutdone(choice) ? plan.region() : 0);
     int spare = choice.spareBeside(standby);
@@ -242,13 +245,14 @@ public final class StandbyKeeper {
       propose(plan.off());
     } else if (!plan.hasSpare() && plan.successor() == 0 && all(ShippingProgress::spareAnswers)) {
       propose(plan.withSpareRunning());
-    } else if (ready && !mustBeGivenUp(choice, stalls)) {
+    } else if (ready && !outOfRoom && !mustBeGivenUp(choice, stalls)) {
       keepReady(shipping, choice, stalls);
     } else if (outrun()) {
       // They may have been sealed, so neither keeps its guest store.
       propose(plan.wanted().renewed(standby, spare, store.groups()));
     } else if (ready
         || stalls
+        || (outOfRoom && gate.mayDrop())
         || broken()
         || standby != plan.region()
         || (spare != plan.spare() && !choice.eligible(plan.spare()))) {
@@ -268,6 +272,26 @@ public final class StandbyKeeper {
   private boolean othersAreOff() {
     return cluster.topology().regions().stream()
         .anyMatch(it -> !it.standing().gone() && it.standby().turnedOff());
+  }
+
+  /**
+   * Whether holders are to be given up for lack of disk, even if a method is marked. That does not
+   * pass by itself, and would stop all that leaves the region, its witnesses' answers too. The
+   * standby keeps its copy meanwhile.
+   */
+  private boolean isOutOfRoom(HolderChoice choice, boolean stalls) {
+    Standby plan = choice.plan();
+    DiskRoom spare = rooms.of(plan.spare());
+    boolean held = stalls || gate.mayDrop();
+    boolean lacks =
+        choice.standbyIsFull()
+            ? held || (!fillsAnother(plan) && spare != DiskRoom.AMPLE)
+            : spare == DiskRoom.SHORT && gate.wornOut();
+    // A region that is cut off must not give them up as it heals.
+    boolean inTouch = cluster.links().stream().anyMatch(it -> it.answeredWithin(IN_REACH_FOR_MS));
+    outOfRoomSinceMs =
+        lacks && inTouch ? Math.min(outOfRoomSinceMs, loop.millis()) : Long.MAX_VALUE;
+    return outOfRoomSinceMs < loop.millis() - EXCUSED_AFTER_MS;
   }
 
   /** Whether holders that were ready are left with no successor to take over from them. */
@@ -309,9 +333,16 @@ public final class StandbyKeeper {
     } else if (successor != 0) {
       // A standby that has come back keeps its place.
       boolean needed =
-          !fillsAnother(plan) || mustGo(choice) || any(it -> it.standbyLagMs() > Shipper.LATE_MS);
-      if (needed && !hasBegun(plan) && all(it -> it.successor() != Successor.BEHIND)) {
-        begin(shipping, plan);
+          !fillsAnother(plan)
+              || mustGo(choice)
+              || !choice.isHeard(plan.region())
+              || any(it -> it.standbyLagMs() > EXCUSED_AFTER_MS);
+      if (!hasBegun(plan) && all(it -> it.successor() != Successor.BEHIND)) {
+        if (needed) {
+          begin(shipping, plan);
+        } else if (!beginning && choice.isSound(plan.region())) {
+          propose(plan.withSuccessor(0));
+        }
       }
     } else if (plan.spare() == 0 && choice.third() != 0) {
       propose(plan.withSpare(choice.third()));
@@ -340,7 +371,7 @@ public final class StandbyKeeper {
           : choice.third();
     }
     if ((stranded || choice.standbyIsFull() || any(StandbyKeeper::isOverdue))
-        && choice.third() != 0) {
+        && choice.mayTakeCopy(choice.third())) {
       return choice.third();
     }
     // A promotion needs the spare too.

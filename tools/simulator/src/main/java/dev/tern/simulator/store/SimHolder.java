@@ -11,10 +11,8 @@ import java.util.List;
 final class SimHolder {
   final String region;
   final List<StoreMachine> machines = new ArrayList<>();
-  private final StoreCluster cluster;
 
   SimHolder(StoreCluster cluster, String region, int nodes) {
-    this.cluster = cluster;
     this.region = region;
     for (int number = 1; number <= nodes; number++) {
       // The name only tells the store that it is a guest.

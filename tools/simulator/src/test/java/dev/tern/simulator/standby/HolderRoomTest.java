@@ -3,16 +3,21 @@ package dev.tern.simulator.standby;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Request;
 import dev.tern.core.directory.Standby;
 import dev.tern.core.store.DiskRoom;
 import dev.tern.testkit.cluster.RegionShape;
+import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.cluster.SimRegion;
 import dev.tern.testkit.economy.CoinJarRef;
+import dev.tern.testkit.economy.NoticeBoardRef;
 import dev.tern.testkit.world.World;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Holders whose disks fill, in a cluster of five regions. */
 class HolderRoomTest {
@@ -32,7 +37,8 @@ class HolderRoomTest {
   }
 
   @Test
-  void aFullStandbyIsSucceededLongBeforeItsSpareCouldFill() {
+  void aFullStandbyIsSucceededByARegionThatHoldsNoCopy() {
+    crowd();
     int full = fill(sites.planOf(home).region());
 
     world.runForMs(20_000);
@@ -50,40 +56,31 @@ class HolderRoomTest {
     assertThat(sites.planOf(home).spare()).isNotIn(0, full);
   }
 
-  @Test
-  void twoFullHoldersStopTheRegionNoLongerThanTwoThatAreAway() {
-    fill(sites.planOf(home).region());
-    fill(sites.planOf(home).spare());
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void fullHoldersStopOnlyMarkedCallsAndKeepTheirCopies(boolean powerCut) {
+    List<Integer> before = sites.sites().stream().map(it -> sites.planOf(it).region()).toList();
+    SimRegion other = sites.sites().getLast();
+    sites.sites().forEach(it -> it.store().leaveRoom(DiskRoom.SHORT));
+    if (powerCut) {
+      sites.sites().forEach(it -> it.nodes().forEach(SimNode::losePower));
+      sites.sites().forEach(it -> it.store().coldStart());
+      sites.sites().forEach(it -> it.nodes().forEach(SimNode::start));
+    }
 
-    assertThat(msUntilAPurchaseIsConfirmed()).isLessThan(5000);
-  }
+    assertThat(msUntilConfirmed(other, NoticeBoardRef.Requests.note(home.mintedKey("board"), 1)))
+        .isLessThan(20_000);
+    world.runForMs(30_000);
+    assertThat(sites.sites().stream().map(it -> sites.planOf(it).region())).isEqualTo(before);
 
-  @Test
-  void aSuccessorThatIsFullTooIsPassedOver() {
-    fill(sites.planOf(home).region());
-    fill(sites.planOf(home).spare());
-    sites.await(() -> sites.planOf(home).successor() != 0, "a successor");
-    fill(sites.planOf(home).successor());
-
-    assertThat(msUntilAPurchaseIsConfirmed()).isLessThan(20_000);
+    sites.sites().forEach(it -> it.store().leaveRoom(DiskRoom.AMPLE));
+    assertThat(msUntilConfirmed(home, CoinJarRef.Requests.buy(home.mintedKey("purse"), 1)))
+        .isLessThan(10_000);
   }
 
   @Test
   void standbysSpreadOverTightDisksAndThenRest() {
-    world.runForMs(60_000); // By then distance alone moves no standby.
-    SimRegion crowded = sites.machinesOf(sites.planOf(home).region());
-    for (SimRegion site : sites.sites()) {
-      if (!site.equals(crowded) && !site.equals(home)) {
-        Standby plan = sites.planOf(site);
-        Standby next = plan.wanted().renewed(sites.planOf(home).region(), 0, plan.groups());
-        sites
-            .cluster
-            .directory()
-            .install(sites.topology().with(site.entry().orElseThrow().with(next)));
-      }
-    }
-    sites.awaitProtected();
-    assertThat(holders()).hasSize(2);
+    crowd();
 
     sites.sites().forEach(it -> it.store().leaveRoom(DiskRoom.TIGHT));
     world.runForMs(30_000);
@@ -92,6 +89,24 @@ class HolderRoomTest {
 
     assertThat(holders()).hasSizeGreaterThanOrEqualTo(4);
     assertThat(sites.topology().version()).isEqualTo(version);
+  }
+
+  /** Has all but one keep their standbys in one region. */
+  private void crowd() {
+    world.runForMs(60_000); // By then distance alone moves no standby.
+    int holder = sites.planOf(home).region();
+    for (SimRegion site : sites.sites()) {
+      if (!site.equals(sites.machinesOf(holder)) && !site.equals(home)) {
+        Standby plan = sites.planOf(site);
+        Standby next = plan.wanted().renewed(holder, 0, plan.groups());
+        sites
+            .cluster
+            .directory()
+            .install(sites.topology().with(site.entry().orElseThrow().with(next)));
+      }
+    }
+    sites.awaitProtected();
+    assertThat(holders()).hasSize(2);
   }
 
   private List<Integer> holders() {
@@ -103,17 +118,15 @@ class HolderRoomTest {
     return holder;
   }
 
-  private long msUntilAPurchaseIsConfirmed() {
+  private long msUntilConfirmed(SimRegion through, Request request) {
     long startMs = world.millis();
     List<Answer> answers = new ArrayList<>();
     sites.await(
         () -> {
-          StandbyCluster.clientOf(home)
-              .caller()
-              .call(CoinJarRef.Requests.buy(home.mintedKey("purse"), 1), answers::add);
+          StandbyCluster.clientOf(through).caller().call(request, answers::add);
           return answers.stream().anyMatch(Answer.Confirmed.class::isInstance);
         },
-        "a purchase");
+        "a confirmation");
     return world.millis() - startMs;
   }
 }
