@@ -71,7 +71,7 @@ public sealed interface Recurrence {
 
     public Deferred {
       times = times.times();
-      spread = spread.withNanos(0);
+      spread = Duration.ofSeconds(spread.toSeconds());
     }
 
     public boolean isLazy() {

@@ -8,8 +8,8 @@ import dev.tern.api.Query;
 import dev.tern.api.Rejected;
 import dev.tern.api.Update;
 import dev.tern.api.UpdateContext;
+import java.util.NavigableSet;
 import java.util.SortedMap;
-import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
@@ -35,9 +35,9 @@ public class FriendList {
     ONLINE
   }
 
-  private final SortedSet<String> added = new TreeSet<>();
-  private final SortedSet<String> addedBy = new TreeSet<>();
-  private final SortedSet<String> online = new TreeSet<>();
+  private final NavigableSet<String> added = new TreeSet<>();
+  private final NavigableSet<String> addedBy = new TreeSet<>();
+  private final NavigableSet<String> online = new TreeSet<>();
   private boolean isOnline;
 
   /** Invites a player, or accepts his invitation. */

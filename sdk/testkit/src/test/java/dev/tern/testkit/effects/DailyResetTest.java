@@ -50,7 +50,7 @@ final class DailyResetTest {
     world.runForMs(3000);
     Instant now = ChoresType.NOW.decode(confirm(atHome, ChoresRef.Requests.now("clock")));
     dawn = LocalTime.ofInstant(now.plusSeconds(60), ZoneOffset.UTC).withNano(0);
-    dawnMs = world.millis() + 60_000 - now.getNano() / World.MS;
+    dawnMs = world.millis() + 60_000 - now.toEpochMilli() % 1000;
   }
 
   @ParameterizedTest
