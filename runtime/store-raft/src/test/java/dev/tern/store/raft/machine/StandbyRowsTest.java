@@ -251,9 +251,7 @@ class StandbyRowsTest {
 
     for (int round = 0; round < 20; round++) {
       LogSpan plain = source.growUnruly(400);
-      PrunedSpan pruned = new PrunedSpan();
-      plain.entries().forEach(it -> pruned.add(it, it.needs(), StandbyEntries.commitAt(it)));
-      LogSpan span = new LogSpan(plain.after(), plain.through(), pruned.entries());
+      LogSpan span = pruned(plain);
       ask(new StandbyRequest.Ship(LogVector.startOf(1), span));
 
       assertSameRows(source.machine);
@@ -263,6 +261,34 @@ class StandbyRowsTest {
     }
 
     assertThat(prunedBytes).isLessThan(plainBytes * 3 / 4);
+  }
+
+  /** As when an answer was lost, or a new leader begins before where the last one ended. */
+  @Test
+  void aPrunedSpanMayBeginWithinAnotherOrWithinAPlainOne() throws IOException {
+    Source source = new Source(1);
+    fill(source, 1);
+
+    for (int round = 0; round < 20; round++) {
+      LogSpan first = source.growUnruly(150);
+      LogSpan second = source.growUnruly(150);
+      List<ShippedEntry> both = new ArrayList<>(first.entries());
+      both.addAll(second.entries());
+      LogSpan whole = new LogSpan(first.after(), second.through(), both);
+      ask(new StandbyRequest.Ship(LogVector.startOf(1), round % 2 == 0 ? first : pruned(first)));
+      ask(new StandbyRequest.Ship(LogVector.startOf(1), pruned(whole)));
+      ask(new StandbyRequest.Ship(LogVector.startOf(1), first));
+      ask(new StandbyRequest.Ship(LogVector.startOf(1), second));
+
+      assertSameRows(source.machine);
+      assertThat(statesOf(guest)).isEqualTo(statesOf(source.machine));
+    }
+  }
+
+  private static LogSpan pruned(LogSpan plain) {
+    PrunedSpan pruned = new PrunedSpan();
+    plain.entries().forEach(it -> pruned.add(it, it.needs(), StandbyEntries.commitAt(it)));
+    return new LogSpan(plain.after(), plain.through(), pruned.entries());
   }
 
   @Test
