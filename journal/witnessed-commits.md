@@ -82,5 +82,8 @@ At first each shard asked by itself, ten times a second. One seed of 700 then bu
 **What it narrows.** A witness that is silent for those seconds, and answers later, used to stop the region then. Of batches that it only holds it now says nothing, since an epoch has begun without them.
 So the last milliseconds of a host that died as two disks went back are missed if that witness was out of reach, as the promises already say.
 
+**A backup could be torn, and say that it was whole.** If a store went back between the roll call and the cut, the view lacked a confirmed batch, and the closing check found the store mended and trusted.
+The roll call makes every shard take its late batches. So it now first notes the store's cold starts, and a cut that is pinned with any others is begun again (`LateBatchBackupTest`). A review found this, and no seed had.
+
 **How it was proved.** `WitnessedCommitTest` has a case for each rule, and the contract of stores has one for rule 4. A third of the `rollbacks` seeds now go back by the last commits alone, and one in ten has a batch applied late.
 One mistake was found by reading: a replica that replayed an older release's cold start would have kept the sequence that its neighbour had dropped, and the two would have answered a fence differently.

@@ -5,7 +5,9 @@ import dev.tern.core.recovery.ClusterCut;
 import dev.tern.core.recovery.RecoveryRequest;
 import dev.tern.core.recovery.RecoveryResponse;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -33,6 +35,9 @@ public final class Backup {
   private final BackupFolder folder;
   private final Consumer<String> progress;
   private final Instant startedAt;
+
+  /** By region id. */
+  private final Map<Integer, Long> coldStartsAtRollCall = new HashMap<>();
 
   /** Null until a try has got as far as reading, so that an earlier failure leaves no folder. */
   private @Nullable BackupWriter writer;
@@ -95,7 +100,10 @@ public final class Backup {
   /** Leaves out the regions that are away, unless they were asked for by name. */
   private CompletableFuture<List<Topology.Region>> callRoll(List<Topology.Region> asked) {
     progress.accept("Reaching " + namesOf(asked));
-    return ShardSweep.together(asked, region -> RollCall.answers(envoy, region))
+    return ShardSweep.together(
+            asked,
+            region ->
+                RollCall.answers(envoy, region, it -> coldStartsAtRollCall.put(region.id(), it)))
         .thenApply(
             answered -> {
               List<Topology.Region> away =
@@ -161,6 +169,7 @@ public final class Backup {
       this.regions = regions;
       this.reader = new CutReader(envoy, regions);
       this.cut = reader.cut();
+      cut.requireColdStarts(coldStartsAtRollCall);
     }
 
     CompletableFuture<BackupManifest> run(int triesLeft) {

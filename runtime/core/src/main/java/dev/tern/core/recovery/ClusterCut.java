@@ -59,6 +59,7 @@ public final class ClusterCut {
 
   private final CompletableFuture<Void> held = new CompletableFuture<>();
   private final CompletableFuture<String> lost = new CompletableFuture<>();
+  private Map<Integer, Long> requiredColdStarts = Map.of();
   private State state = State.NEW;
   private long number;
 
@@ -69,6 +70,14 @@ public final class ClusterCut {
     this.loop = loop;
     this.stores = stores;
     this.regions = regions;
+  }
+
+  /**
+   * Has the cut lost if a store is pinned with other cold starts than these, by region id. A view
+   * that is pinned just after one may lack a confirmed batch, which a witness then gives back.
+   */
+  public void requireColdStarts(Map<Integer, Long> digests) {
+    requiredColdStarts = Map.copyOf(digests);
   }
 
   /** Completes once the views can be read, unless the cut is {@link #lost} first. */
@@ -214,6 +223,10 @@ public final class ClusterCut {
   private void answered(Topology.Region region, Cuts.Status status, Runnable then) {
     if (state == State.PINNING && status.latest() != number) {
       lose("another backup began at the same moment");
+    } else if (state == State.PINNING
+        && requiredColdStarts.get(region.id()) instanceof Long required
+        && status.coldStarts() != required) {
+      lose("the store of " + region.name() + " had just started again");
     } else if (state == State.HELD && status.coldStarts() != statusOf(region).coldStarts()) {
       lose("the store of " + region.name() + " started again");
     } else if (!hasEnded()) {
