@@ -286,7 +286,11 @@ public final class StandbyKeeper {
     boolean lacks =
         choice.standbyIsFull()
             ? held || (!fillsAnother(plan) && spare != DiskRoom.AMPLE)
-            : spare == DiskRoom.SHORT && gate.wornOut();
+            : gate.wornOut()
+                && (spare == DiskRoom.SHORT
+                    || (outrun()
+                        && !choice.mayTakeCopy(choice.third())
+                        && choice.standbyRoom() != DiskRoom.AMPLE));
     // A region that is cut off must not give them up as it heals.
     boolean inTouch = cluster.links().stream().anyMatch(it -> it.answeredWithin(IN_REACH_FOR_MS));
     outOfRoomSinceMs =

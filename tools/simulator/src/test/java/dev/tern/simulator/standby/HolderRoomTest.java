@@ -79,6 +79,17 @@ class HolderRoomTest {
   }
 
   @Test
+  void aFullSpareBesideASlowStandbyDoesNotStopTheRegionForGood() {
+    sites.sites().forEach(it -> it.store().leaveRoom(DiskRoom.TIGHT));
+    fill(sites.planOf(home).spare());
+    world.runForMs(2000);
+    home.store().logs().forEach(it -> it.delayShippingMs(100_000));
+    Request note = NoticeBoardRef.Requests.note(home.mintedKey("board"), 1);
+
+    assertThat(msUntilConfirmed(sites.sites().getLast(), note)).isLessThan(45_000);
+  }
+
+  @Test
   void standbysSpreadOverTightDisksAndThenRest() {
     crowd();
 
