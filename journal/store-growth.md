@@ -65,4 +65,5 @@ So `SpaceSurvey` compares what 16 shards take in the files with what a scan of t
 - It purged only groups that had served the shard, and a standby's stopped disks could hold a shard in no group.
 - It kept one commit pipeline for each founding group, so a host of a grown region had one commit in flight, and one slow group held up all.
 - An erasure's mark was logged in an idle group only until its leader was clean. A follower's log goes only as it grows, so 7 of 500 seeds never finished.
+- A purge waited for the log's oldest file to go, though a fetched snapshot had already taken it. Only the next full file ended that, which an idle group never wrote.
 - The simulator's secret had the key of the erasure's mark, so a lagging replica seemed to have passed the mark. The first 1,700 seeds ran so.

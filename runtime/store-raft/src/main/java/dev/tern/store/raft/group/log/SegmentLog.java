@@ -399,7 +399,7 @@ public final class SegmentLog implements LogStorage, Closeable {
 
   private boolean purgeNeedsSegment() {
     return purgedBelowIndex < freshFromIndex
-        ? mayDrop(segments.firstEntry().getValue())
+        ? getFirstLogIndex() >= freshFromIndex || mayDrop(segments.firstEntry().getValue())
         : purgeIsDue();
   }
 

@@ -276,6 +276,20 @@ class SegmentLogTest {
   }
 
   @Test
+  void aPurgeEndsThoughASnapshotHasLeftItNoOldFile() throws IOException {
+    try (SegmentLog log = open(LogPosition.NONE)) {
+      append(log, 1, 1, 5);
+      assertThat(log.purgeThrough(3)).isFalse();
+      log.reset(20);
+
+      append(log, 1, 20, 20);
+      append(log, 1, 21, 21);
+
+      assertThat(log.purgeThrough(3)).isTrue();
+    }
+  }
+
+  @Test
   void aPurgeEndsThoughANewLeaderCutsTheLogBackBeyondItsFreshFile() throws IOException {
     try (SegmentLog log = open(LogPosition.NONE)) {
       append(log, 1, 1, 5);
