@@ -78,6 +78,9 @@ final class TentativeState {
   /** Its size when it last began to be too large, or 0 while it is not. */
   private int overfullAtBytes;
 
+  /** Whether updates have added far more than they carried, so that a small one may too. */
+  private boolean swells;
+
   TentativeState(Loop loop, LiveState prefix, long basePosition) {
     this(loop, prefix, prefix.version(), basePosition);
   }
@@ -132,7 +135,7 @@ final class TentativeState {
   /** Null if it has room for a new update. */
   Answer.@Nullable Refused refusalOf(RecordedUpdate update) {
     Answer.Refused refusal = refusal(1);
-    if (!TOO_LARGE.equals(refusal)) {
+    if (swells || !TOO_LARGE.equals(refusal)) {
       overfullAtBytes = 0;
       return refusal;
     }
@@ -177,7 +180,9 @@ final class TentativeState {
   }
 
   private void takeCheckpoint() {
+    int beforeBytes = state.checkpointBytes();
     if (state.takeCheckpoint(keepsHalves)) {
+      swells |= state.checkpointBytes() - beforeBytes > 2 * heldBytes + RESERVE_BYTES;
       updates = 0;
       heldBytes = 0;
       redoNanos = 0;

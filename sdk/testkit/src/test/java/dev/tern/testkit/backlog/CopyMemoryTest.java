@@ -62,6 +62,18 @@ final class CopyMemoryTest {
     assertOverloaded(answers.getLast(), "larger than can be saved");
   }
 
+  @Test
+  void butNoneIfSmallOnesHaveMadeItSoLarge() {
+    vaults.ask(VaultRef.Requests.open(KEY));
+    vaults.world.runForMs(2000);
+    vaults.partition();
+    for (int i = 0; i < 260; i++) {
+      vaults.ask(VaultRef.Requests.growIfOpen(KEY, 40_000));
+    }
+
+    assertOverloaded(vaults.ask(VaultRef.Requests.enter(KEY)), "larger than can be saved");
+  }
+
   /** The updates were harmless on the old prefix, and on the new one would take 200 MB. */
   @Test
   void aRebaseThatOutgrowsAnyStateIsDroppedAndTheOldViewServesOn() {
