@@ -38,6 +38,8 @@ public final class TaskFinisher implements ResidentTasks {
   /** A task that sleeps with its mark must renew its log. */
   private static final long LONGEST_SLEEP_MS = 86_400_000;
 
+  private static final long LOOK_EVERY_MS = 5000;
+
   private static final String METHOD_MISSING =
       "this build lacks the task's type or method; deploy one that has it";
 
@@ -197,10 +199,34 @@ public final class TaskFinisher implements ResidentTasks {
     task.ended(ending, ofShard);
     list(task);
     if (ending.sleepMs() > 0) {
-      schedule(task, Math.min(ending.sleepMs(), LONGEST_SLEEP_MS));
+      sleep(task, wallMs() + Math.min(ending.sleepMs(), LONGEST_SLEEP_MS), LONGEST_SLEEP_MS);
     } else {
       postpone(task);
     }
+  }
+
+  /**
+   * The region's clock may step, so it is looked at now and then, though for {@code mostMs} only.
+   */
+  private void sleep(MarkedTask task, long wakeMs, long mostMs) {
+    long leftMs = Math.clamp(wakeMs - wallMs(), 0, mostMs);
+    if (leftMs <= LOOK_EVERY_MS) {
+      schedule(task, leftMs);
+    } else if (!task.scheduled && isMarked(task)) {
+      long endMs = shard.host().loop().millis() + mostMs;
+      task.scheduled = true;
+      task.scheduledForMs = shard.host().loop().millis() + leftMs;
+      shard.schedule(
+          LOOK_EVERY_MS,
+          () -> {
+            task.scheduled = false;
+            sleep(task, wakeMs, Math.max(0, endMs - shard.host().loop().millis()));
+          });
+    }
+  }
+
+  private long wallMs() {
+    return shard.host().regionClock().nowMs();
   }
 
   private void list(MarkedTask task) {

@@ -171,6 +171,19 @@ final class ServerTasksTest {
     assertEndsWith("far", "before;after;");
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void aSleepEndsOnceAClockThatWasBehindIsSetRight(Instances kind) {
+    deploy(kind, 3600);
+    call("ana", "nap");
+    scenario.world.runForMs(5000);
+
+    scenario.cluster.nodes().forEach(it -> it.process().stepWallClock(3_600_000));
+
+    scenario.world.runForMs(90_000);
+    assertThat(notes("far")).isEqualTo("before;after;");
+  }
+
   @Test
   void oneWhoseActorIsDeletedGoesOn() {
     deploy(Instances.SINGLE, 60);
