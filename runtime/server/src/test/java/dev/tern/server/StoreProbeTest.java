@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Result;
 import dev.tern.core.store.Store;
+import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.util.Comparator;
 import java.util.PriorityQueue;
@@ -72,20 +73,23 @@ final class StoreProbeTest {
     return answer.resultNow();
   }
 
-  @SuppressWarnings("unchecked") // Only groups and commit are called.
+  @SuppressWarnings("unchecked") // The third argument of a commit.
   private Store store() {
     return (Store)
         Proxy.newProxyInstance(
             Store.class.getClassLoader(),
             new Class<?>[] {Store.class},
-            (_, method, arguments) ->
-                method.getName().equals("groups")
-                    ? (Object) 1
-                    : loop.scheduleMs(
-                        commitMs,
-                        () ->
-                            ((Consumer<Result<int[]>>) arguments[2])
-                                .accept(new Result.Ok<>(new int[0]))));
+            (store, method, arguments) ->
+                switch (method.getName()) {
+                  case "groups" -> 1;
+                  case "commit" ->
+                      loop.scheduleMs(
+                          commitMs,
+                          () ->
+                              ((Consumer<Result<int[]>>) arguments[2])
+                                  .accept(new Result.Ok<>(new int[0])));
+                  default -> InvocationHandler.invokeDefault(store, method, arguments);
+                });
   }
 
   private static final class VirtualLoop implements Loop {
