@@ -43,6 +43,11 @@ After any failure the source's leader, whoever that is by then, logs `Refuse` in
 - **A backup** follows a shard from its founding group through the views of one cut. Group 0 says how many groups were open at the cut.
 - **An erasure** purges every group in which the shard could ever belong, since one that does not serve it still logs what it is sent.
 
+## Seeds
+
+The first 500 had 11 failures: seven of the erasure below, and four of the simulator. Then 1,780 ran on several commits, and three failed: one by the simulator's secret, one by a task's sleep under a
+wrong clock, and one by a standby that found no holder with room. A seed from another run found the purge that never ended. **No one commit has had 2,000.**
+
 ## From 3 nodes to 24 and back
 
 `GrowthIT` with `-Dtern.growth.nodes=24`: 24 callers at about 70 calls a second in all, and every process on four cores that others used too. Twenty-one nodes were then drained together.
@@ -66,4 +71,4 @@ So `SpaceSurvey` compares what 16 shards take in the files with what a scan of t
 - It kept one commit pipeline for each founding group, so a host of a grown region had one commit in flight, and one slow group held up all.
 - An erasure's mark was logged in an idle group only until its leader was clean. A follower's log goes only as it grows, so 7 of 500 seeds never finished.
 - A purge waited for the log's oldest file to go, though a fetched snapshot had already taken it. Only the next full file ended that, which an idle group never wrote.
-- The simulator's secret had the key of the erasure's mark, so a lagging replica seemed to have passed the mark. The first 1,700 seeds ran so.
+- The simulator's secret had the key of the erasure's mark, so a lagging replica seemed to have passed the mark. All but the last 683 seeds ran so.
