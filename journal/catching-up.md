@@ -20,7 +20,7 @@ Nearly all of that log is journals, results and states that were deleted or repl
 | Prune during the cut, so that a span is ready at the heal | Distinct actors would fill any bound in seconds. |
 | **Prune only entries whose needs in other groups are stored already** | Any promotion applies all of such a span. The quiet groups catch up first, as they are, and the busy one then prunes. |
 
-- The rows in the middle of a span may never have been. So it travels as one request, and each entry bears the needs of all.
+- The rows in the middle of a span may never have been. So it travels as one request, each entry bears the needs of all, and a holder applies such entries in one step.
 - A leader does not know which batches its store skipped. But one that follows an applied batch of its shard, in the same epoch and with the next sequence, was applied too. Only within such a chain does a write replace another.
 - A staged value lasts as long as any write that was made of it.
 - A span is no larger than what the holder has taken in a second, or it would look silent. One that saves less than half is sent as it was.

@@ -203,14 +203,19 @@ public record StandbyGroup(Rows rows) {
   private StandbyHeader applyHeld(StandbyHeader was, LogVector stored) {
     long settled = was.settled();
     long bytes = 0;
-    while (settled < was.through().position() && bytes < MAX_APPLIED_BYTES) {
+    LogVector lastNeeds = LogVector.NONE;
+    while (settled < was.through().position()) {
       ShippedEntry entry = rows.heldAfter(settled);
+      if (bytes >= MAX_APPLIED_BYTES && (entry == null || !mayBePrunedWith(entry, lastNeeds))) {
+        break;
+      }
       if (entry == null) {
         settled = was.through().position();
       } else if (meets(stored, entry)) {
         rows.apply(entry);
         settled = entry.position();
         bytes += entry.bytes().length;
+        lastNeeds = entry.needs();
       } else {
         break;
       }
@@ -227,6 +232,12 @@ public record StandbyGroup(Rows rows) {
     release(next.settled(), next.through().position());
     rows.takeOver(ends.foundedWith(rows.foundingGroups()).size());
     return next.as(Role.PROMOTED, true, next.term());
+  }
+
+  /** The rows within a {@link PrunedSpan} may never have been. Disk format 7 had no such span. */
+  private boolean mayBePrunedWith(ShippedEntry entry, LogVector lastNeeds) {
+    return lastNeeds.term() != 0
+        && entry.needs().equals(lastNeeds.foundedWith(rows.foundingGroups()));
   }
 
   private boolean meets(LogVector stored, ShippedEntry entry) {

@@ -292,6 +292,21 @@ class StandbyRowsTest {
   }
 
   @Test
+  void entriesWithTheSameNeedsAreAppliedTogetherHoweverLarge() throws IOException {
+    Source source = new Source(1);
+    fill(source, 1);
+    LogVector start = LogVector.startOf(1);
+    LogSpan span = source.grow(4000, start.raised(1, 10));
+    assertThat(span.sizeBytes()).isGreaterThan(17 << 20);
+    ask(new StandbyRequest.Ship(start, span));
+
+    StandbyHeader header =
+        ask(new StandbyRequest.Ship(start.raised(1, 10), LogSpan.emptyAt(span.through())));
+
+    assertThat(header.settled()).isGreaterThanOrEqualTo(span.entries().getLast().position());
+  }
+
+  @Test
   void aRegionsGroupAndAGuestsRefuseEachOthersEntries() {
     Output seal = new Output();
     StandbyEntries.write(new StandbyRequest.Seal(), seal);
