@@ -60,7 +60,7 @@ Three nodes of one loop held 15,000 sockets with TLS and tokens, and shared four
 
 The generator, as a bare client may, relies on the node's heartbeat. The TypeScript and C# clients ping after 2.5 s of silence while they watch, [so as to leave a frozen node in 5 s](bugs/WP8-a-watcher-notices-a-dead-node-late.md).
 Such pings cost the gateways 28 µs a second for each present player, and the floor's servers 17. **So with their defaults an idle watcher costs about 25 µs a second, and not 0.7.**
-No node can be seen alive every 2.5 s for less than a write. A game that can wait longer sets `silenceMs`. A heartbeat as fast, sent in rounds, might cost a third of that, and was not built.
+No node can be seen alive every 2.5 s for less than a write. A game that can wait longer sets `silenceMs`. [A heartbeat has since replaced them](full-gateways.md).
 
 ## Few, full gateways
 
@@ -81,7 +81,6 @@ A node of four cores begins at most a thousand handshakes a second, so 100,000 p
 
 - A watch of a named actor that does not exist yet asks the directory twice a second, as before. In a run where about one player in a hundred had no actor, quiet watches cost 4 µs a second on average.
 - A room that ticks still evaluates each player's query of presence at each tick.
-- A gateway that starts a new lease asks for all its watches at that host in one turn.
 
 The last code passed 2,900 fresh seeds of rooms, 60 of standbys and 60 of calls. Of 100 seeds of recovery one failed, which had no guests, on a backup that a restore refused.
 

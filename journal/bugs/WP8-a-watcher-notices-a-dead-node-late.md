@@ -12,4 +12,6 @@
 
 **Cost** A ping and its answer every 2.5 s, for each socket that watches and is pushed nothing. That was one message in 40 s. The CPU was not measured again; [the earlier figures](../real-players.md) are for the same pings.
 
+The node has since been given [such a heartbeat](../full-gateways.md), at the length that the client asks for.
+
 **Test** "gives up a node that froze in seconds, if it watches" in `players.test.ts`, and `AWatcherGivesUpAFrozenNodeInSeconds` in C#.
