@@ -1,0 +1,74 @@
+# Full gateways, and the peak as players make it
+
+This follows [Idle players](watch-leases.md). All figures are from four cores of a shared machine whose load was two to four times its cores, one window each. The same floor that cost 5.6 µs a second when it was quiet cost 6.8.
+
+## The shipped clients' pings
+
+A watching client pinged after 2.5 s of silence, so as to leave a frozen node in 5 s. With the node's own pings for presence, that cost about 25 µs a second. A browser cannot see those pings, so it needs a message.
+
+| option | verdict |
+| --- | --- |
+| A heartbeat every 2.5 s | Not built. With its pong the floor alone would be 8.8 µs a second. |
+| Every 4 s, and give up after 6.5 | Not built. A player at a frozen node would have under a second left to keep his presence. |
+| Every 4 s, and give up after 5 | Not built. A stall of 2 s would drop a quarter of a node's players. |
+| **Every 3.5 s, in the same write as the ping, and give up after 5** | Chosen. An idle watcher bears a stall of 1.5 s where he bore 2.5. [C9001](bugs/C9001-a-silent-player-leaves-late-if-his-node-dies.md) needed that period too. |
+
+| µs of server CPU a second, beyond idle nodes | sockets a node | present | only watching |
+| --- | --- | --- | --- |
+| before | 5,000 | about 25 | about 25 |
+| heartbeats | 5,000 | 9.2 | 6.9 |
+| and one ready-made buffer for both frames | 13,500 | 8.4 | 6.5 |
+| the floor, which pings every 4 s | 13,500 | 6.8 | |
+
+The last step changed the density too, so its own gain is not known. In a profile the ping's encoder had been 7% of the gateway. **The goal of 8 is just missed as measured, and that of 0.7 for a watcher is missed by far.**
+That one allows a write every 17 s or more, so a game gets it only with a `silenceMs` of 15 s.
+
+## 100,000 sockets
+
+**They have not been held by one node,** since a process here may open 20,000 files. One node held 13,500, each with TLS, a token, a watch of its own actor and a place in a room of 50.
+
+| for each | bytes | for 100,000 |
+| --- | --- | --- |
+| live heap of the gateway; of the hosts, with the actors | 9,500; 3,600 | 1.3 GB of a heap of 4 GiB |
+| resident outside the heap | 8,500 | 0.85 GB |
+| the kernel's slabs, by their sizes | 3,900 | 0.4 GB |
+
+With the JVM and the store's 768 MiB that is about 6.6 GB. `./tern node` had left the heap at a quarter of the memory, which holds 58,000, and now gives it half as the release does.
+
+Three things would have held up a full loop, by reading.
+
+- All pings of a round of 125 ms were written in one turn: 3,500 of them. `BeatRounds` spreads them over it, 64 at a time.
+- After a host's failure, a gateway asked for all its watches in one turn, and looked at every watch at each change of routes. Both now go in slices.
+  With 94,500 watches of presence on one loop and another node killed, that loop's longest lag apart from collections fell from 162 ms to 28. The calls' p99 over those 8 s hardly moved, 827 against 744 ms, which is the failover. No player left in either run.
+- A node of four cores began at most a thousand handshakes a second, and fewer with their tokens. It is now two thousand, if it has the CPU. A cold node here spent 0.65 ms of its TLS thread and 0.75 of its loop on each, and took in 700 a second.
+
+| a node is killed | players away | all back after | those who stayed, on time from 2 to 12 s |
+| --- | --- | --- | --- |
+| 27,000 sockets on three nodes | 8,963 | 19 s | 38% |
+| 18,000 on fifteen | 1,656 | 5 s | 56% |
+
+Both runs were void, since the generator fell behind, and the first is from before these changes. **So it is not shown that those who stayed are on time.** A generator now has a lane for each 5,000 sockets, and each lane dials 500 a second.
+
+## The workload
+
+`peak-sockets.toml` is `peak.toml` with sockets and rooms, and runs across machines. A room counts each session's comings and goings, and the player watches that count, so the bench can judge presence. On a starved machine that found [C9002](bugs/C9002-an-outage-in-a-leases-last-seconds-made-a-player-leave.md).
+The bench's players had never answered a WebSocket ping, and had waited 45 s for a silent node. They now do as the TypeScript client does.
+
+A player makes a call in 15 s, so at 100 µs a call his calls cost 7 µs a second, and his pings more. A node that may hold 14,000 sockets gets 900 calls a second, which batch nothing.
+
+## A call, and a push
+
+Three nodes took 5,000 calls a second each, for 152 µs a call. The floor took 35 at 6,700 a second, some minutes later. **The goal of 2.3 times the floor is missed, at about 4.4.**
+
+| in a profile | µs a call |
+| --- | --- |
+| the store, on three replicas | 41 |
+| the host's loop | 30 |
+| the gateway's system calls, TLS and Netty | 47 |
+| parsing the message, 2.9 of it JSON, and starting the call | 10 |
+| the answer, and the hop to the host | 12 |
+| a heartbeat's timer for each call, which has since gone | 3 |
+
+Nothing else of the gateway's own is over 1.5 µs, so no more was cut. The goal needs the store and the host to cost a third of what they do at this rate.
+
+The frames of watches in that profile took 21 µs for each push of a player's own watch, against a goal of 20. As a difference of windows it was 9 and 11, which is within the noise.
