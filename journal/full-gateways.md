@@ -21,7 +21,7 @@ A watching client pinged after 2.5 s of silence, so as to leave a frozen node in
 | the floor, which pings every 4 s | 13,500 | 6.8 | |
 
 The last step changed the density too, so its own gain is not known. In a profile the ping's encoder had been 7% of the gateway. **The goal of 8 is just missed as measured, and that of 0.7 for a watcher is missed by far.**
-That one allows a write every 17 s or more, so a game gets it only with a `silenceMs` of 15 s.
+That one allows a write in half a minute. With a `silenceMs` of 15 s, a watcher should cost about 1, by proportion.
 
 ## 100,000 sockets
 
@@ -39,7 +39,7 @@ Three things would have held up a full loop, by reading.
 
 - All pings of a round of 125 ms were written in one turn: 3,500 of them. `BeatRounds` spreads them over it, 64 at a time.
 - After a host's failure, a gateway asked for all its watches in one turn, and looked at every watch at each change of routes. Both now go in slices.
-  With 94,500 watches of presence on one loop and another node killed, that loop's longest lag apart from collections fell from 162 ms to 28. The calls' p99 over those 8 s hardly moved, 827 against 744 ms, which is the failover. No player left in either run.
+  With 94,500 watches of presence on one loop and another node killed, that loop's longest lag was 162 ms before and 89 after, beside collections of 96 and 165, so the gain is not shown. The calls' p99 over those 8 s hardly moved, 827 against 744 ms, which is the failover. No player left in either run.
 - A node of four cores began at most a thousand handshakes a second, and fewer with their tokens. It is now two thousand, if it has the CPU. A cold node here spent 0.65 ms of its TLS thread and 0.75 of its loop on each, and took in 700 a second.
 
 | a node is killed | players away | all back after | those who stayed, on time from 2 to 12 s |
@@ -71,4 +71,4 @@ Three nodes took 5,000 calls a second each, for 152 µs a call. The floor took 3
 
 Nothing else of the gateway's own is over 1.5 µs, so no more was cut. The goal needs the store and the host to cost a third of what they do at this rate.
 
-The frames of watches in that profile took 21 µs for each push of a player's own watch, against a goal of 20. As a difference of windows it was 9 and 11, which is within the noise.
+The frames of watches in that profile took 21 µs for each push of a player's own watch, against a goal of 20. As a difference of windows it was 11 and -2, which is within the noise.

@@ -9,7 +9,10 @@ With the nodes stopped for most of each second it was 465 of 9,000, and a trace 
 The second expiry then ran as soon as the actor could, before the next try of the report.
 
 **Fix** A second expiry that is over 0.5 s late is put off as a first one is, by up to 7 s.
+So is one whose player its own shard knows to be back, while the report of that is refused or waits. Six such leaves were left after the first part, in a run like the second.
 
 **Cost** While an actor's alarms stay that late, nobody leaves it.
 
-**Test** `PresenceTest#oneWhoIsBackInHisLastSecondsStaysThoughTheInnCannotHearItThen`
+**Test** `PresenceTest#oneWhoIsBackInHisLastSecondsStaysThoughTheInnCannotHearItThen` fails without the first part. The second has no case: a store that is paused in the simulator also holds up the alarm, where a starved one did not.
+
+**Limits** A third such run had 23 leaves. In the seven that were read, a gateway that hardly ran had told no sign of the player's life for 12 s, which its host cannot tell from [its death](C9001-a-silent-player-leaves-late-if-his-node-dies.md).

@@ -7,6 +7,7 @@ import dev.tern.core.port.Loop;
 import dev.tern.core.shard.Shard;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArraySet;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -63,6 +64,9 @@ public final class PresenceHolds {
   /** The actors that have yet to hear that some lease has lost its last hold. */
   private final Set<ActorId> untold = new LinkedHashSet<>(0);
 
+  /** By actor and hold, the arguments of this shard's own watchers whom it has yet to hear of. */
+  private final Map<ActorId, Map<Long, byte[]>> unheard = new HashMap<>(0);
+
   private boolean sweeping;
 
   /** {@code wake} has an actor call {@link #takeReleased} soon, if it can. */
@@ -81,6 +85,21 @@ public final class PresenceHolds {
     }
     holds.remove(id);
     return false;
+  }
+
+  /** Says whether somebody watches here, though no report of that has been confirmed. */
+  public void expect(ActorId actor, long hold, byte[] arguments, boolean isUnheard) {
+    if (isUnheard) {
+      unheard.computeIfAbsent(actor, _ -> new HashMap<>(2)).put(hold, arguments);
+    } else {
+      unheard.computeIfPresent(
+          actor, (_, it) -> it.remove(hold) != null && it.isEmpty() ? null : it);
+    }
+  }
+
+  boolean expects(ActorId actor, byte[] arguments) {
+    return unheard.getOrDefault(actor, Map.of()).values().stream()
+        .anyMatch(it -> Arrays.equals(it, arguments));
   }
 
   boolean knows(ActorId actor) {

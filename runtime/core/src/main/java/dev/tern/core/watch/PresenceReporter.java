@@ -107,6 +107,7 @@ final class PresenceReporter implements Peer {
         busy = false;
         present = false;
         told = Told.GONE;
+        expect(false);
         onRejection.accept(answer);
       }
       default -> topics.shard.schedule(RETRY_MS, this::goOn);
@@ -122,6 +123,7 @@ final class PresenceReporter implements Peer {
     long nowMs = nowMs();
     Told truth = present ? Told.PRESENT : Told.GONE;
     topics.rollCalls.list(this, present && told == Told.PRESENT);
+    expect(present && told != Told.PRESENT);
     if (busy || told == truth || (!present && nowMs - goneAtMs > LONGEST_GOODBYE_MS)) {
       return;
     }
@@ -134,6 +136,10 @@ final class PresenceReporter implements Peer {
     String name = CallerNames.isPlayer(caller) ? caller : CallerNames.ofWatch(question.arguments());
     WatchKey asked = new WatchKey(question.actor(), LetterBatch.METHOD, View.LATEST, report, 0);
     topics.desk.door.accept(this, asked.call().withCaller(name));
+  }
+
+  private void expect(boolean isUnheard) {
+    topics.ownership.holds().expect(question.actor(), id, question.arguments(), isUnheard);
   }
 
   private long nowMs() {

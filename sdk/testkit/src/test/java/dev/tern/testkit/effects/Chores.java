@@ -5,12 +5,15 @@ import dev.tern.api.Context;
 import dev.tern.api.Instances;
 import dev.tern.api.Query;
 import dev.tern.api.Recurrence;
+import dev.tern.api.Task;
+import dev.tern.api.TaskContext;
 import dev.tern.api.Update;
 import dev.tern.api.UpdateContext;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalTime;
 import java.time.ZoneOffset;
+import java.util.concurrent.CompletableFuture;
 
 /** Counts chores until a reminder resets the count. */
 @Actor(Instances.SINGLE)
@@ -62,6 +65,12 @@ public class Chores {
   @Update
   public void tellToFinishOne(UpdateContext context, String other) {
     context.send(ChoresRef.to(other).finishOne());
+  }
+
+  @Task
+  public static CompletableFuture<Void> finishOneWith(TaskContext context, String other) {
+    return context.together(
+        ChoresRef.to(context.key()).finishOne(), ChoresRef.to(other).finishOne());
   }
 
   @Update

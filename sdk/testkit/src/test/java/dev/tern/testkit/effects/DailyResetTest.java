@@ -6,6 +6,7 @@ import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
 import dev.tern.core.caller.CallerSettings;
+import dev.tern.core.directory.Topology;
 import dev.tern.core.schema.Catalog;
 import dev.tern.core.shard.HostStats;
 import dev.tern.core.shard.StoreKeys;
@@ -54,7 +55,17 @@ final class DailyResetTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"query", "update", "letter", "move", "crash"})
+  @ValueSource(
+      strings = {
+        "query",
+        "update",
+        "letter",
+        "move",
+        "crash",
+        "trade",
+        "own trade",
+        "trade from abroad"
+      })
   void aLazyOneWakesNobodyAndRunsBeforeTheNext(String event) {
     confirm(atHome, ChoresRef.Requests.resetDaily("c", dawn, LAZY));
     confirm(atHome, ChoresRef.Requests.finishOne("c"));
@@ -66,6 +77,10 @@ final class DailyResetTest {
       case "update" -> confirm(atHome, ChoresRef.Requests.finishOne("c"));
       case "letter" -> confirm(atHome, ChoresRef.Requests.tellToFinishOne("sender", "c"));
       case "move" -> confirm(fromAbroad, ChoresRef.Requests.finishOne("c").withMoveHere());
+      case "trade" -> confirm(atHome, ChoresRef.Requests.finishOneWith("other", "c"));
+      case "own trade" -> confirm(atHome, ChoresRef.Requests.finishOneWith("c", "other"));
+      case "trade from abroad" ->
+          confirm(fromAbroad, ChoresRef.Requests.finishOneWith("other", "c"));
       case "crash" -> {
         home.nodes().forEach(SimNode::crash);
         home.nodes().forEach(SimNode::start);
@@ -75,6 +90,23 @@ final class DailyResetTest {
     world.runForMs(10_000);
 
     assertThat(read(ChoresRef.Requests.done("c"))).isEqualTo(event.matches("query|crash") ? 0 : 1);
+    assertThat(read(ChoresRef.Requests.resets("c"))).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-40_000, 5000})
+  void andOnceAtTheHeirOfARegionThatLeaves(int afterDawnMs) {
+    confirm(fromAbroad, ChoresRef.Requests.resetDaily("c", dawn, LAZY));
+    confirm(fromAbroad, ChoresRef.Requests.finishOne("c"));
+    runUntilAfterDawnMs(afterDawnMs);
+
+    abroad.nodes().getFirst().requestLeave("home");
+    assertThat(world.runUntil(() -> abroad.is(Topology.Standing.LEFT), 30_000)).isTrue();
+    abroad.destroy();
+    runUntilAfterDawnMs(40_000);
+    confirm(atHome, ChoresRef.Requests.finishOne("c"));
+
+    assertThat(read(ChoresRef.Requests.done("c"))).isOne();
     assertThat(read(ChoresRef.Requests.resets("c"))).isOne();
   }
 
