@@ -47,7 +47,7 @@ On real processes, one run each, on a busy machine:
 - Three regions on four cores sent 100,000 updates a second through a cut of 20 s. Confirmations took 1,319 ms at p99, against 1,286, and the same bytes crossed. So wide links gain nothing.
   The run with the link missed one window of tentative answers, mostly by the generator's lag, and the run without it passed.
 - With standbys and links of 8 Mbit/s, 29 MB of 40 actors drained in 98 s, and 94 of 101 queries across the link were answered meanwhile.
-- `./tern promises large` held on 32 cores.
+- `./tern promises large` holds on 32 cores. [P-19](bugs/P-19-large-actors-are-seen-late.md) has the runs.
 
 ## Options that were not built
 
@@ -76,4 +76,4 @@ On real processes, one run each, on a busy machine:
   It took 98 s again, and 89 of 110 queries were answered. That was one run on a machine with five times more threads than cores, so it proves little. Our guess is that single entries of a megabyte, which it does not cut, are what blocks the link.
   Its new case in `ShipperWindowTest` was not run. It was left out, since all that leaves a region waits for shipping.
 - Results that are stored ahead keep their own window, and do not take turns.
-- It has not run at full size.
+- It has not run at full size. About 4,000 fresh seeds ran on its successive builds, and only a part of them had thin links.

@@ -1,6 +1,6 @@
 # P-19. Beside large actors, updates are seen and confirmed late
 
-**Partly fixed.** The scenario `large` still breaks R38 in every run, and in some R4, R6.b or R9.
+**Fixed,** as far as the scenario `large` shows on 32 cores. It was not run again on seven, where it was found.
 
 **Found by** [Run 17 of the check of the promises](../../tests/promises/RESULTS.md).
 
@@ -36,8 +36,12 @@ These are single runs on seven cores, beside other work that varied. The rows be
 | with all | 62 to 96 | 2.1, 4.2, 6.4 and 10% | R6.b in three runs, and R4 and R9 in one each |
 | with all, and 1 GiB heaps | 65 | 2.3% | |
 
-**Left** For about 8 s after the cut the cores are still 95% busy, with the backlog and with shipping it to three more disks or six. Calls at those nodes run out of time.
+**What was left** For about 8 s after the cut the cores are still 95% busy, with the backlog and with shipping it to three more disks or six. Calls at those nodes run out of time.
 Two things were not tried: pacing all the backlogs of a host together, and commits of under 2 MiB, since a larger array takes a whole region of the heap, and each commit is copied about a dozen times.
+
+**Second fix** The backlogs of a host now share [one link](../link-flow.md), and a copy is no longer sent a state again for its silence.
+In six runs, five of them with all cores busy with other work, R4, R6.b, R9 and R38 held each time. Two broke R5.a, by a fault of [another change](KN22-tentative-updates-are-refused-when-a-region-outruns.md) that was then mended.
+The last two were of the final code, and had other changes to shipping too. No run of the code before was made beside them.
 
 **Cost** A node with under 2 GiB of heap ships at most a 64th of it in a round trip. A spare takes a round trip longer to take over a large backlog.
 So does a sequencer that has lost what it received, unless its host has changed.
@@ -45,5 +49,5 @@ So does a sequencer that has lost what it received, unless its host has changed.
 **The late verdict in `regions` was none.** The update had been confirmed at 44.0 s. At 94.4 s its key was sent again, to a region that had joined since, which gave a new receipt.
 That one had the first outcome 0.8 s later. The judge counted from the update's first receipt, which was [its own bug](P4201-the-check-timed-a-receipt-from-another-ones-call.md).
 
-**Test** `LargeUpdatesTest`, `LateGateTest` and `ShipperWindowTest`. None shows JRaft's buffers, or the share of the heap. What is left needs real cores, and only `./tern promises large` shows it.
+**Test** `LargeUpdatesTest`, `LateGateTest` and `ShipperWindowTest`. None shows JRaft's buffers, or the share of the heap. The rest needs real cores, and only `./tern promises large` shows it.
 The wait at the gate that comes with it is in `SlowShippingTest#norDoesAVerdictFromAbroad`, which is expected to fail.
