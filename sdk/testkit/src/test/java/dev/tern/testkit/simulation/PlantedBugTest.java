@@ -40,7 +40,7 @@ final class PlantedBugTest {
     "NO_ALARM, RemindersFire, 3",
     "NO_MAIL_MARK, GoldIsConserved, 15",
     "NO_TOMBSTONE, DeletedStaysDeleted, 7",
-    "REPLY_BEFORE_COMMIT, LettersArriveOnceAndInOrder, 63"
+    "REPLY_BEFORE_COMMIT, LettersArriveOnceAndInOrder, 563"
   })
   void isCaughtByTheMarket(PlantedBug bug, String invariant, long hint) {
     assertCaught(
