@@ -183,3 +183,8 @@ Nothing was forked or applied twice, but 9.1 million tentative updates had no ve
 2. **Two gates shut for good.** From 180 s neither virginia's nor singapore's holders took data. The application has one marked method, so nothing excused them, and no update of theirs was ordered.
 3. **Those gates then stopped all five regions.** After the power cut they dropped the answers that other regions' witnesses waited for. Deleting the standbys had all regions ready in 15 s.
 4. **Singapore's generator was seconds late** at times, on a starved machine. The run is void for that.
+
+## The fifth question
+
+A standby now moves only to a region that holds no copy, and holders that lack disk are given up. At full size, do the standbys settle, does every verdict arrive, and is all read back after the power cut?
+With no gate shut, how long does a failover take?
