@@ -41,6 +41,8 @@ The *starting design* that some pages depart from was a plan made before the cod
 - [Credit, receipt and the throttle](credit.md)
 - [Results are stored where they are wanted](results-ahead.md)
 - [A backlog's results are written once](results-written-once.md)
+- [One link for all actors](link-flow.md)
+- [A lobby keeps nothing for each player](pooled-updates.md)
 - [Going round a cut link](detours.md)
 - [Finding actors and taking backups while a region is away](absent-regions.md)
 - [Trades](trades.md)
@@ -76,10 +78,15 @@ The *starting design* that some pages depart from was a plan made before the cod
 - [A spare follower](spare-follower.md)
 - [Shipping logs to a standby, on real nodes](standby-shipping.md)
 - [A standby logs, and one replica folds](late-folding.md)
+- [What is shipped when a holder is behind](catching-up.md)
+- [Store groups grow with the region](store-growth.md)
 - [Writing and reading each byte fewer times](bytes-at-home.md)
 
 ## Speed, and speed under faults
 
+- [The hops of a call](commit-hops.md)
+- [What a beat costs](cost-of-a-beat.md)
+- [Full gateways, and the peak as players make it](full-gateways.md)
 - [Where the time goes at full size](where-time-goes.md)
 - [The baseline](baseline.md)
 - [The tail: why 5% of calls were late when the CPU was mostly idle](tail-latency.md)
@@ -128,6 +135,9 @@ The *starting design* that some pages depart from was a plan made before the cod
 
 ## Writing and running actors
 
+- [What a task is told of failures](task-failures.md)
+- [The server starts work, and a task sleeps](server-tasks.md)
+- [A library of game parts](game-parts.md)
 - [Encoding an actor's state](state-encoding.md)
 - [Schemas: a stored name never changes, and a save can be read](schemas.md)
 - [Counting what a drop would lose](counting-drops.md)

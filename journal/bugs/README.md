@@ -4,7 +4,7 @@ These are the bugs that were known in `675720e5` or `77c1a9ed`, and those that w
 Each page says how its bug showed, its cause, its fix and its test. [The known issues](../../README.md#known-issues) list those that are open,
 and [the results](../../docs/waits.md) say what the fixes cost.
 
-Of 724 bugs, 596 are fixed, 15 are stated limits, 84 are partly fixed and 29 are open.
+Of 726 bugs, 612 are fixed, 15 are stated limits, 75 are partly fixed and 24 are open.
 A bug counts as partly fixed if its page admits that any of it is left, other than a limit that the manual states. The list is not complete: each area that was read closely gave more.
 
 A test class in the last column has a case that is marked `@ExpectedToFail` with the bug's id. `./tern bugs ID` runs [a script](../../tests/bugs/README.md) on real processes.
@@ -229,9 +229,9 @@ These are suspicions from reading, or places where nobody has looked.
 | [M83](M83-a-stand-ins-view-goes-back.md) | A state that only a stand-in had shown was taken back by a failover. | fixed | |
 | [M84](M84-last-updates-move-a-bequeathed-verdict.md) | A leaving region's last updates could have its heir call a decided update lost. | fixed | |
 | [W60](W60-a-tasks-version-is-not-remembered.md) | After a task of a shared actor, its caller was shown an older view. | fixed | |
-| [G60](G60-old-disks-run-a-second-directory.md) | Old disks of the founding region ran a second directory, which gave away other regions' names. | **partly fixed** | |
-| [G61](G61-a-second-directory-runs-on.md) | A second directory on old disks ran on, stopped the true one, and could grant a name twice. | **partly fixed** | |
-| [G110](G110-names-of-a-second-directory-were-granted-again.md) | After a second directory had given way, its actors lived twice. | **partly fixed** | |
+| [G60](G60-old-disks-run-a-second-directory.md) | Old disks of the founding region ran a second directory, which gave away other regions' names. | fixed | |
+| [G61](G61-a-second-directory-runs-on.md) | A second directory on old disks ran on, stopped the true one, and could grant a name twice. | fixed | |
+| [G110](G110-names-of-a-second-directory-were-granted-again.md) | After a second directory had given way, its actors lived twice. | fixed | |
 | [G150](G150-a-second-directory-was-never-told.md) | A second directory that shared no member with the true one never gave way. | fixed | |
 | [D23](D23-a-malformed-call-took-an-update-out-of-a-view.md) | A malformed call took an unsavable update out of a view, and the update was then confirmed. | fixed | |
 | [U19](U19-a-query-changed-the-state.md) | A query's change to the state was saved, or made regions differ at one version. | fixed | |
@@ -676,7 +676,7 @@ These are suspicions from reading, or places where nobody has looked.
 | [K1001](K1001-names-that-issuers-still-share.md) | Some names are still shared between issuers. | fixed |
 | [KN3](KN3-a-promotion-loses-the-ordinary-updates-that-were.md) | A promotion loses the ordinary updates that were not yet shipped. | a stated limit |
 | [KN4](KN4-a-region-that-loses-two-of-a-groups.md) | A region that loses two of a group's three disks must be declared lost and restored. | fixed |
-| [KN5](KN5-a-restore-finishes-no-task-that-had-begun.md) | A restore finishes no task that had begun. | **partly fixed** |
+| [KN5](KN5-a-restore-finishes-no-task-that-had-begun.md) | A restore finishes no task that had begun. | fixed |
 | [KN6](KN6-a-node-that-was-declared-gone-but-still.md) | A node that was declared gone but still runs can serve as a second group. | fixed |
 | [KN7](KN7-a-restore-into-a-new-cluster-fences-nothing.md) | A restore into a new cluster fences nothing. | a stated limit |
 | [KN8](KN8-an-update-that-is-not-deterministic-can-pass.md) | An update that is not deterministic can pass both the compiler and the test kit. | a stated limit |
@@ -693,7 +693,7 @@ These are suspicions from reading, or places where nobody has looked.
 | [KN19](KN19-the-target-load-has-never-met-its-deadlines.md) | The target load has never met its deadlines: neither workload has passed at full size, the peak at a tenth passed two runs of three. | **open** |
 | [KN20](KN20-a-call-fails-in-a-rolling-upgrade.md) | A call fails in a rolling upgrade. | **partly fixed** |
 | [KN21](KN21-with-750000-updates-a-second-22-million-queued.md) | With 750,000 updates a second, 22 million queued and syncs of 100 ms, a hot actor's drain stands still for 3 to 6 s. | **open** |
-| [KN22](KN22-tentative-updates-are-refused-when-a-region-outruns.md) | Tentative updates are refused when a region outruns the sequencer, or its waiting copies fill their memory, or a view passes 8 MiB, even one that would shrink it. | **open** |
+| [KN22](KN22-tentative-updates-are-refused-when-a-region-outruns.md) | Tentative updates are refused when a region outruns the sequencer, or its waiting copies fill their memory, or a view passes 8 MiB, even one that would shrink it. | **partly fixed** |
 | [KN23](KN23-a-region-that-restarts-while-another-is-out.md) | A region that restarts while another is out of reach. | **open** |
 | [KN24](KN24-a-tentative-update-is-rejected-as-lost-after.md) | A tentative update is rejected as lost after a power cut, or a restart of its store. | **partly fixed** |
 | [KN25](KN25-in-a-cut-off-region-a-sound-update.md) | In a cut-off region a sound update is refused with "a run of this actor's code was just stopped". | **partly fixed** |
@@ -711,7 +711,7 @@ These are suspicions from reading, or places where nobody has looked.
 | [KN40](KN40-seen-once-and-never-explained-a-nodes-port.md) | Seen once and never explained: a node's port stayed closed for 90 s in `HeapIT`. | **open** |
 | [KN42](KN42-the-check-of-the-promises-leaves-37-lines.md) | The check of the promises leaves 37 lines unexercised, excuses more under R5.d than it did. | **open** |
 | [KN43](KN43-no-seed-reaches-ticks-events-presence-or-a.md) | No seed reached ticks, events or presence, and none reaches a real standby's filling. | **partly fixed** |
-| [M903](M903-a-large-hot-actor-does-not-recover-from-a-cut.md) | After a cut, a large hot actor did not catch up over links that carry its steady load. | **partly fixed** |
+| [M903](M903-a-large-hot-actor-does-not-recover-from-a-cut.md) | After a cut, a large hot actor did not catch up over links that carry its steady load. | fixed |
 | [M2101](M2101-a-large-copy-refuses-all-through-a-partition.md) | After a failover in a partition, a large actor refused every call. | **partly fixed** |
 | [O909b](O909b-a-saved-event-number-is-not-checked.md) | An event's number that a program has saved is not checked after a restore. | fixed |
 | [O2004](O2004-a-region-without-its-lease-cannot-be-backed-up.md) | A region whose lease has run out cannot be backed up while it runs. | **partly fixed** |
@@ -761,7 +761,7 @@ These are suspicions from reading, or places where nobody has looked.
 | [S3102](S3102-readyz-stays-200-though-commits-take-over-8-s.md) | `/readyz` stayed 200 though commits took over 8 s. | fixed |
 | [S3103](S3103-a-held-actor-that-rested-forgot-its-hold-was-old.md) | A held actor that had rested refused late, and blamed the store. | fixed |
 | [T3001](T3001-a-test-stopped-a-replica-that-was-behind.md) | A test stopped a replica that was still behind. | fixed |
-| [P-19](P-19-large-actors-are-seen-late.md) | Beside large actors, updates are seen and confirmed late. | **partly fixed** |
+| [P-19](P-19-large-actors-are-seen-late.md) | Beside large actors, updates are seen and confirmed late. | fixed |
 | [C4001](C4001-a-watch-that-read-the-clock-was-minutes-old.md) | A watch of a query that read the clock was up to two minutes old. | fixed |
 | [C4002](C4002-a-sorted-map-lost-one-of-two-prices.md) | A sorted map lost one of two spellings of a price. | fixed |
 | [C4003](C4003-some-ordered-views-arrive-sorted.md) | Some ordered views arrive in another order. | fixed |
@@ -800,8 +800,8 @@ These are suspicions from reading, or places where nobody has looked.
 | [B8005](B8005-a-local-restore-picks-the-old-name.md) | `tern up --restore` picks the name of the backup's own cluster, and is refused. | fixed |
 | [E8001](E8001-a-query-that-had-succeeded-timed-out.md) | A query that had succeeded timed out in the next run. | fixed |
 | [E8002](E8002-work-that-was-not-awaited-was-forgotten.md) | Work that was not awaited was forgotten. | fixed |
-| [E8003](E8003-a-rejection-hid-a-bug.md) | A rejection hid a bug in its refund, or in its neighbour. | **partly fixed** |
-| [E8004](E8004-the-copy-of-a-result-answered-otherwise.md) | The copy of a result of work answered otherwise. | **partly fixed** |
+| [E8003](E8003-a-rejection-hid-a-bug.md) | A rejection hid a bug in its refund, or in its neighbour. | fixed |
+| [E8004](E8004-the-copy-of-a-result-answered-otherwise.md) | The copy of a result of work answered otherwise. | fixed |
 | [E8005](E8005-a-card-was-charged-at-every-retry.md) | Behind a generic helper, a card was charged at every retry. | fixed |
 | [E8006](E8006-a-rollout-dropped-confirmed-values.md) | A rollout dropped values that were confirmed after the count. | fixed |
 | [E8007](E8007-a-reset-set-in-a-cut-erased-later-updates.md) | A reset that was set in a cut erased later updates. | fixed |
@@ -810,19 +810,21 @@ These are suspicions from reading, or places where nobody has looked.
 | [E8010](E8010-a-task-behind-an-unreadable-actor-was-not-listed.md) | A task that waited for an unreadable actor was not listed. | fixed |
 | [B8006](B8006-two-restores-gave-out-the-same-versions.md) | Two restores of one backup gave out the same versions. | fixed |
 | [B8007](B8007-a-directory-that-went-back-in-a-restore-gave-names-away.md) | A directory that went back in a new cluster's restore gave its names away. | fixed |
-| [G161](G161-a-deposed-leaders-claims-outlived-a-cold-start.md) | A deposed leader's claims outlived a cold start, and a name got two owners. | **partly fixed** |
-| [G162](G162-a-rebuilt-directory-forgot-the-dead.md) | A rebuilt directory forgot the actors that had died with a region, and a task ran twice. | **partly fixed** |
+| [G161](G161-a-deposed-leaders-claims-outlived-a-cold-start.md) | A deposed leader's claims outlived a cold start, and a name got two owners. | fixed |
+| [G162](G162-a-rebuilt-directory-forgot-the-dead.md) | A rebuilt directory forgot the actors that had died with a region, and a task ran twice. | fixed |
 | [A9001](A9001-a-copy-cut-short-kept-erased-rows.md) | A copy that was cut short kept erased rows. | fixed |
 | [A9002](A9002-a-rebuilt-directory-never-took-its-backup.md) | A new cluster whose directory was rebuilt never took its backup. | fixed |
 | [A9003](A9003-a-backlog-kept-every-entry-in-memory.md) | A standby's replica could keep every entry in its memory. | fixed |
 | [A9004](A9004-an-abandoned-copy-kept-its-room.md) | A copy that was abandoned kept its room on the disk. | fixed |
-| [A9005](A9005-a-log-from-before-the-restore-granted-names.md) | A directory's log from before the restore granted names, and one got two owners. | **partly fixed** |
-| [C9001](C9001-a-silent-player-leaves-late-if-his-node-dies.md) | A silent player leaves late if his node dies before it has noticed. | **open** |
+| [A9005](A9005-a-log-from-before-the-restore-granted-names.md) | A directory's log from before the restore granted names, and one got two owners. | fixed |
+| [C9001](C9001-a-silent-player-leaves-late-if-his-node-dies.md) | A silent player leaves late if his node dies before it has noticed. | fixed |
 | [R9101](R9101-a-restart-on-old-disks-tears-the-standbys-cut.md) | A restart on old disks can tear the standby's cut. | **partly fixed** |
 | [S3110](S3110-a-shard-that-only-read-missed-an-old-database.md) | A shard that only read never found out that its database had gone back. | fixed |
-| [T9001](T9001-verdicts-stop-while-standby-and-spare-lack-disk.md) | Verdicts abroad stop while a region's standby and spare both lack disk. | **open** |
-| [B9101](B9101-a-restored-region-never-served-some-shards.md) | A restored region never served a third of its shards. | **open** |
-| [R9102](R9102-a-second-letter-waits-when-a-standby-goes-early.md) | A second letter waits a second if a standby goes soon after the start. | **open** |
+| [T9001](T9001-verdicts-stop-while-standby-and-spare-lack-disk.md) | Verdicts abroad stop while a region's standby and spare both lack disk. | **partly fixed** |
+| [B9101](B9101-a-restored-region-never-served-some-shards.md) | A restored region never served a third of its shards. | fixed |
+| [R9102](R9102-a-second-letter-waits-when-a-standby-goes-early.md) | A second letter waits a second if a standby goes soon after the start. | fixed |
+| [C9002](C9002-an-outage-in-a-leases-last-seconds-made-a-player-leave.md) | An outage in a lease's last seconds made a connected player leave. | fixed |
+| [E9401](E9401-a-sleeper-missed-a-step-of-the-clock.md) | A task that slept with its mark missed a step of the clock. | fixed |
 
 ## Other names of the same bugs
 
