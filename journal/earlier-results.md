@@ -37,7 +37,7 @@ All machines are virtual, and all settings are the defaults but for memory, loop
 Where the choice was between waiting or refusing and maybe being wrong, [these fixes](bugs/README.md) wait or refuse. Each bug's page has its whole cost.
 The tables on this page were measured before them, but for [Speed](#speed) below.
 
-[Waits and refusals](../docs/waits.md) lists those that remain.
+[Waits and refusals](cost-of-safety.md) lists those that remain.
 
 ### Formats that changed
 

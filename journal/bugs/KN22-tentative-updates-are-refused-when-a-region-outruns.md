@@ -9,7 +9,7 @@ A view that small updates have swollen gets no such reserve. With one, `./tern p
 
 **Takes** overload; a long cut. **Evidence** real.
 
-**Left to try** None. The other refusals bound what a host holds, and are in [the limits](../../docs/promises.md#limits). No flow control removes them.
+**Left to try** None. The other refusals bound what a host holds, and are in [the limits](../../docs/limits.md#sizes). No flow control removes them.
 
 **Test** `LongBacklogTest`, `CopyMemoryTest` (assert it).
 
