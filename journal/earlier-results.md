@@ -15,7 +15,7 @@ hardware beneath.
 
 ## The latest commits
 
-All machines are virtual, and all settings are the defaults but for memory, loops and groups. The *control* is [a bare replicated write](../docs/bench.md#why-a-window-was-missed) that runs beside Tern, and shows what the machines allow.
+All machines are virtual, and all settings are the defaults but for memory, loops and groups. The *control* is [a bare replicated write](../tools/bench/README.md#why-a-window-was-missed) that runs beside Tern, and shows what the machines allow.
 
 | target | measured | verdict |
 | --- | --- | --- |
@@ -328,7 +328,7 @@ With 50 µs handlers the worst 10 s kept 90% of the best goodput at any load (`b
 ```
 
 For the baseline, `git worktree add ../tern-baseline baseline` and run the same there, turn about.
-[The bench](../docs/bench.md) says how to run across machines. The Pekko benchmark is not part of this repository;
+[The bench](../tools/bench/README.md#across-machines) says how to run across machines. The Pekko benchmark is not part of this repository;
 [the journal](baseline.md) describes it.
 
 ## The peak on five sites

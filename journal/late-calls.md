@@ -1,7 +1,7 @@
 # Why a call was late: stalls and a control
 
 Rule 7 allows 100 ms of stalls in 10 s. The bench said which windows missed it and nothing more, so each miss left us guessing among
-the collector, the disks, the generator and the machine. [docs/bench.md](../docs/bench.md#why-a-window-was-missed) says how to read what it prints now. This page says why it is built so.
+the collector, the disks, the generator and the machine. [The bench's page](../tools/bench/README.md#why-a-window-was-missed) says how to read what it prints now. This page says why it is built so.
 
 ## What was chosen
 

@@ -4,7 +4,7 @@
 
 **Found by** CI.
 
-**Cause** The test was wrong. It healed the cut only once four accounts were closed, while those accounts kept moving. An actor that is on its way between the two ends of a cut is in neither, and [waits for the cut to heal](../../docs/protocols.md#ownership). Promise 2 allows that refusal.
+**Cause** The test was wrong. It healed the cut only once four accounts were closed, while those accounts kept moving. An actor that is on its way between the two ends of a cut is in neither, and [waits for the cut to heal](../../runtime/core/README.md#ownership). Promise 2 allows that refusal.
 CI kept no logs, so the same load was run 21 times, and every account was probed. Of 768, 11 were refused for 10 s. Each was between Virginia and Oregon, no region had it, and all gold was there after the cut.
 
 To send the actor by way of a third region would end the wait. But it could then arrive after its sender was declared lost and restored, and fork. So the system was left as it is.
