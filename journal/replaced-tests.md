@@ -1,72 +1,114 @@
 # Replaced tests, and what is left of the losses
 
 A fault test may be replaced only by one as strict, and a bug that loses data is closed only once no fix is left to try.
-This page checks both for the changes from `d85df2907` to `75f54dff1`. The judgements are model-labelled, by a model that wrote none of those changes. They come from reading, but for [the trials](#trials-on-real-processes).
+This page checks both for the changes from `814d4ef0d` to `8362c3b98`. The judgements are model-labelled, by a model that wrote none of those changes. They come from reading the diffs, and from replaying 14 seeds on `b59900c72`.
 
 ## Checks that are looser than they were
 
+The first three were changed after they had failed. The first two were new, and are looser than as first written.
+
 | check | what it no longer catches | what would restore it |
 | --- | --- | --- |
+| The audits of sleeping tasks, `TaskWorkload` and `CoinTransfers` | In seeds whose clocks stepped, they put the clocks 30 days ahead before they wait. A sleep may rightly be late by the step, which is up to an hour. But one that is days late now passes, and so does a task that a plain letter should have started at once. It still caught [E9401](bugs/E9401-a-sleeper-missed-a-step-of-the-clock.md). | Leap by no more than the seed's steps. Wait first for the jobs that a letter starts, as for those that a caller does. |
+| `TasksFinish` | That leap outdates the key which a task in doubt was given, so "made so long ago" is accepted if the job posted nothing. In those seeds nothing shows that such a key can still start its task. | Repeat those keys before the leap, and delete the excuse. |
+| The load of the bench's sockets | After a run was void, each lane dials at most 500 times a second, which softens the storm after a gateway's death. Players also watch a query with no payload and no clock. So figures are not comparable with earlier ones, though rooms add load and checks. | More generators in place of the pacing, and a run of the old query beside the new. |
+| `ReceiptWorkload` | Three in four of its players' keys first come by a socket that is then thrown away. No later read is held to the version that they were told. | Keep the socket, and read through it. |
+
+The four checks that this page called looser at `814d4ef0d` are all strict again: `RoomAudit`, `DirectoryCheckClient`, the seeds of `rollbacks`, and the job `LOOK_UP_OBJECT`.
 
 ## The other replacements
 
-"Contract" means rightly changed, with a behaviour that was meant to change.
+"Contract" means rightly changed, with a behaviour that was meant to change. These were changed after they had failed:
 
 | tests | judgement | why |
 | --- | --- | --- |
-| The hidden outages of `UnheardUpdateTest` and `UnattendedUpdateTest` | as strict | An outcome in a header is forgotten only at a save. They now save, so as to reach the same state, and assert the same. |
-| `UnheardUpdateTest#everyOutcomeThatATaskHasHeardIsForgottenInTheEnd` | contract, at a price | It counts headers too. An idle actor now keeps up to eight outcomes until its next save, and one whose release a crash took stays for a week, not an hour. |
-| `OldTaskTest#oneThatWasLoggedWithoutItsLargeAnswersGoesNoFurther` | as strict | It waits 3 s in the cut. Without that, the first run's own update can arrive, which is no step of the retry. Its assertions are the same. |
-| `BlockingReplayTest` | contract, and stricter | Work whose result is too large is not done again. The case would see a second run by its answer and by its count. |
-| `CountedDropTest#aValueThatIsConfirmedDuringTheRolloutIsKept` | contract | No build without the field could pay it. It allows a refusal, never a 0, and demands every prize after a migration. |
-| `TaskAcrossBuildsTest`, `SchemaHistoryTest`, `BlockingCheckTest` | contract | `discarded` and `WeakHashMap` keep the old cases on their paths. The new rules have cases of their own. |
-| `OldDataIT` | contract | Formats 1 to 4 need `--types-unchanged`, and must then be as whole as before. The refusal is asserted for a backup of format 4, and for disks only in `UpgradeCheckTest`. |
-| `OldDirectoryTest` | as strict | It only gained cases. One of them, which refused a region at its former addresses, then went with [that design](remedies.md#a-region-that-was-left-alone). |
-| `RollbackSimulation`'s judge, `OnlyRegionGoesBackTest`, `UpgradeCheckTest`, `SafeguardsTest`, `ManySocketsTest`, `ClusterRoomTest` | stricter | No update is excused while a host runs on. K7's and D110's cases lost their marks, and the case that asserted K7's loss is gone. |
-| `WatchTest`, `SocketLimitTest`, `DirectoryPlannerTest`, `DirectoryIT`, `OldStoreIT`, `ExportIT`, `StandbyIT` | contract | Each has the new window, default, count, message or option, and is as exact. |
-| `StoredResultsTest`, `LostChildTaskTest`, `CutRestoreTest`, `GuestSimulation` | as strict | Each reaches its state another way, and keeps its assertions. The last no longer reads a retired member's files. |
-| `NewWitnessTest#aLargeRegionThatIsCutOffBearsTheLossOfOneWitnessAfterAnother` | as strict | Its client joins before the losses. Shards now begin elsewhere, so the case had killed all three seeds of a new one. |
-| `StandbyTest#aStandbyThatIsAwayStopsNoCallAndSoonNoLetter` | restored | It had been given a wait of 6 s after it failed. The case without that wait is back, marked as [R9102](bugs/R9102-a-second-letter-waits-when-a-standby-goes-early.md). |
-| The seeds' job `LOOK_UP_OBJECT` | restored | It had become `LOOK_UP_SORTED`. It is back beside that. Its judge accepts that it is listed for its result, and fails a run that does the work after the result was posted. |
-| `VersionLeapsTest`, and the script of P4101 | replaced | The first went with its method, and `PromotedVersionsTest` has the behaviour. `ThinLinkTest` allows a backlog 1.25 times its size, where the script allowed 3 with a standby. No real processes show P4101 now. |
-| `PlantedBugTest`, and the planted bugs | as strict | Two hints moved, and two ambushes are new. No patch was deleted, and the refreshed ones that were read plant the same bugs. |
+| `BulkImportTest#aBacklogIsOrderedOnlyAsFastAsItIsSaved` | as strict | It stopped waiting at a count that omits dormant copies. It now watches memory for longer, within the same 60 s. |
+| `ReadGateTest#theBeatIsHalvedWhileEvenChecksTakeMilliseconds` | as strict | Its timing was changed: commits take 11.5 ms, not 9.5. Calls come every 10, so the seed had decided whether they overlap. The bounds are the same. |
+| `RestoredTradesTest#recordsThatWentAheadToALeaverReachItsHeir` | as strict | It counts trades alone, and demands exactly one row of the new kind. |
+| `RebaseTest`, `StoreProbeTest` | as strict | The first holds the rebase's scan and not the sender's, and still asserts that one was held. The second's stub answers new methods. |
+| `StoreOperator` | as strict | 16 of 500 directory seeds stalled since its regions had no token. Real ones have, in `c06151e8` too. |
+| The judges of `LOOK_UP_OBJECT`, and of a gamble that a letter starts | contract | An update of the task's own actor is answered before it is saved, and a gamble has no certain step. |
+| `PlantedBugTest`, the market's case of `REPLY_BEFORE_COMMIT` | as strict, and frail | Only its hint moved. But on `c48d401ba` none of its seeds caught that bug, so the market hardly tests it. It needs an ambush. |
 
-The changes from `c06151e8` to `d85df2907` were read in the same way. Nine checks had been loosened, and were made strict again. This page has them at `d85df2907`.
+And these for a change of behaviour, or of an interface:
 
-## Trials on real processes
+| tests | judgement | why |
+| --- | --- | --- |
+| `WitnessedCommitTest`, `OnlyRegionGoesBackTest` | contract | The old assertions stand on an update of 400 kB. A small one is now given back, and new cases assert the whole log. |
+| `QuarantineTest#manyPlayersCloseAMethodOfOneActorOnly` | contract | Others' stops no longer close a method. Its successor bounds them at ten a second. |
+| `HolderRoomTest` | contract | Two new cases demanded a purchase beside full holders. They went with [the promise](#the-promises). |
+| `TablesTest#keysThatComeAndGoNeverFillTheOverlay` | contract, at a price | Such keys now cause folds, and no test bounds how many. Its successor asserts that they leave nothing in the files. |
+| `PushWindowTest` | contract | It went with its class. `LinkWindowTest` and `ThinLinkTest` have the window. |
+| `SlowMachineTest`, `SocketPulseTest`, `StallMonitorTest`, `TokenVerifierTest`, `OldDirectoryTest`, `ForeignDiskIT`, `LayeringTest` | contract | Each has the new threshold, beat, measure, claim, setting or hook, and is as exact. |
+| Tests that call the kit's `advance` for over a minute | contract | Idle time is now skipped, on the hosts' word that nothing is due. |
+| Thin links in the seeds | as strict | They count as a partition, but only in storms with mishaps, which every check of timing already excused. So no seed times anything on a thin link. |
+| `BackupSimulation`, in seeds of `growth` | new, and gentle | Groups double at most every 5 s, since a backup begins again each time and does so only a few times. |
+| `BalanceTest`, `RestoredOutcomesTest`, `ShipperWindowTest`, `GuestRoomTest`, `GuestSimulation`, `MachineCutsTest`, `LongBeatTest`, the fuzz targets | as strict | Each reaches its state another way, and keeps its assertions. |
+| `ThinLinkTest`, `CopyMemoryTest`, `PresenceTest`, `StandbyTest`, `RetiredFoundersTest`, `ChangedResultTest`, `StoreErasure` | stricter | The cases of M903, KN22, C9001 and R9102 lost their marks. The last had used the key of the erasure's mark for its secret. |
+| The planted bugs | as strict | None was deleted, 53 were refreshed and 30 are new. All apply, and the refreshed ones plant what they did. Few were run. |
 
-Fifteen scripts that had shown faults of `c06151e8` ran unchanged on `0e2d283c8`, once each, on four cores of a busy machine. None showed a loss or a wrong answer.
+The changes from `c06151e8` to `814d4ef0d` were read in the same way, in two parts. This page has them at `d85df2907` and at `814d4ef0d`.
 
-| trial | result |
+## The promises
+
+The five are unchanged. Of the rest of `docs/promises.md`, one is stronger: a view over 8 MiB still takes small updates. Four are weaker.
+
+| promise | what it gave up |
 | --- | --- |
-| Six shapes of task meet an outage of 12 s | five ended whole, and the one with a bug was listed |
-| Work returns a record; a purchase meets an outage; a task pays 30,000 players | each ended, and paid once |
-| A deploy drops a value that an idle actor holds | refused |
-| An old client reads a renamed component | it fails, and `tern check` had said so |
-| A first read beside a slow disk; a client that skips pongs | no empty view in 720; he stayed present |
-| The daily reset of 300,000 players | none of 20 quests was wiped. **The script failed all the same:** a bystander's median call took 63 ms during the reset, and 3.5 ms before |
-| Two of three disks are lost | `tern lose` refused, and a promotion kept 50 of 50 |
-| A backup amid tasks; a restore after an erasure; an old `ifVersion` after a promotion | the gold was whole; the actor stayed erased; rejected |
-| Retired founders start on old disks; PostgreSQL's wraparound stop | the region served on; no shard crashed |
+| A build with a `@Survives` method can be promoted throughout | Not while its holders lack disk. A region that is destroyed then is restored from its standby's copy, and loses its unmarked updates since. It bought the end of [T9001](bugs/T9001-verdicts-stop-while-standby-and-spare-lack-disk.md). |
+| A verdict can be learned for a week | For 20 minutes, if the key was pooled. The gateway decides that, and not the player. |
+| Only a silent or throttled watcher looks dead | So does one whose node is starved. That was added after the bench had seen such leaves. |
+| A backlog is throttled from 2.5 s after a heal | It may first be as old as the cut made it. Fewer updates are refused, and verdicts may be later. |
 
-The backup of a million actors is from [before these changes](consistent-cut.md#measured), and was not repeated.
+One is weaker with no change of its words. A witness that was out of reach at a cold start [no longer stops the region later](witnessed-commits.md) for batches that it only holds. The loss was already a stated limit, but it used to be noticed.
 
 ## Is a fix left to try?
 
 | bug | none left? | why, or the fix |
 | --- | --- | --- |
-| R9101 | **no** | A promotion can still tear a letter or a trade if only one group has gone back. Its page has the fix: a vector bears each group's last cold start. |
-| E8003, E8004 | yes | The compiler now weaves a task's plain futures, and records the type of each result of work. What is left is code that it does not compile, or whose type it cannot know. |
-| KN5, for one region | yes | The loss cannot be avoided. The restore now names an actor of each task that it may tear. |
-| D113 | yes | Shared values are now recorded, and large ones by their digests. What a release of format 6 or 7 took over was never stored. |
-| A9005 | yes | A replica now judges an absence by its own check and topology, and a region that was lost since is awaited. |
-| A stored result whose type has changed | yes | A build that could misread one [is refused](counting-drops.md#results-that-old-clients-read). `c06151e8` recorded no result, so the first build after it cannot be checked. |
-| KN10 | yes | Every retired node is told, now that the bound of 32 is gone. Those that retired before disk format 8 were never recorded. |
-| C9001, G60, G61, G110, G161, G162 | yes | Each has since had a fix, and `RoomAudit` and `DirectoryCheckClient` are strict again. |
-| U4, D204, WD10, E8006 | yes | No value is lost. An actor that raced the count refuses calls until the next deploy. |
-| O909b, C3003, K7, KN4, WD11, D7, D110, D200, M8 | yes | Each has had the fix that was left. What remains is on no copy, has the bytes of a power cut, or rests on an operator's word. |
-| K18, WD12, E120, E160, E902, E1109, X10, U2009, E151, W60, X200, O40, S8, U7, K10, KN6 | yes | As at `d85df2907`. Only the verdicts at the heads of most of these pages were read again. |
+| R9101 | **no**, in part | The tear that was found is fixed. But four cold starts are a chosen bound, and beyond it `LogLineage.lacks` says that all is well. Begin a new term before a cold start is forgotten that a held entry may still need. |
+| E8003 | **no**, in part | By reading, the weaver passes over a future in a static field, and two rarer kinds. [Its page](bugs/E8003-a-rejection-hid-a-bug.md) has the fix. |
+| E8004 | yes | The type of each result is recorded. Behind `Object` there is none, and to refuse on that would strand sound tasks at every deploy. |
+| C9001 | yes | The host counts from the last sign of life, and `RoomAudit` has no excuse. The second part of C9002's fix has no test. |
+| A9005 | yes | One replica judges an absence by its check, its topology and the name together. |
+| G60, G61, G110 | yes | A region rejoins at its addresses only once `store.rejoins` is raised. What is left takes the configuration going back too. |
+| G161 | yes | A node that ran a second directory answers no check. What is left takes the same. |
+| G162 | yes | A directory is forgetful once a region is lost that has not answered it. |
+| KN5, for one region | yes | The loss cannot be avoided, and a row that is saved with the update now names it. No case checks that for a task that sleeps, or that a letter started. |
+| D113 | yes | Shared values are recorded, and large ones by their digests. What a release of format 6 or 7 took over was never stored. |
+| KN10 | yes | Every retired node is told. Those that retired before disk format 8 were never recorded. |
+| A stored result whose type has changed | yes | Such a build [is refused](counting-drops.md#results-that-old-clients-read). `c06151e8` recorded no result, so the first build after it rests on the operator's care. |
+| U4, D204, WD10, E8006, O909b, C3003, K7, KN4, WD11, D7, D110, D200, M8, K18, WD12, E120, E160, E902, E1109, X10, U2009, E151, W60, X200, O40, S8, U7, K10, KN6 | yes | As at `814d4ef0d`. Only the verdicts at the heads of most of these pages were read again. |
 
-## The promises
+## Fresh seeds that failed, and what attacks found
 
-`docs/promises.md` is stronger in two places: a commit waits for a witness, and a watch that saw a lost update always ends.
+A seed takes another path once the code has moved, so a later pass proves little by itself.
+
+| seeds, or find | what became of it |
+| --- | --- |
+| `calls` 73154 | **Open:** [M9401](bugs/M9401-a-pooled-update-gets-a-second-deadline.md). |
+| `calls` 793133550825 | **Open:** [T9401](bugs/T9401-failures-that-were-not-mended.md), which also has five failures on real processes. |
+| `calls` 702341667970, 702341668009 | Fixed in `10a63d3f8`: E9401. |
+| `calls` 452896300691, 471249365352, 896835357631; `receipts` 24019477887 | Fixed in `ee62c5375`. Questions to a silent witness had buried a link. |
+| `calls` 471249365144 | Fixed in the link's window, under which a state of 40 kB had taken four round trips. |
+| `standbys` 101544302808; `growth` 5035 | Fixed with the rest of T9001. A region with no standby had shunned every holder that was once short of disk. |
+| `growth` 1094210212750 | Fixed in `7bc18a829`. A purge had waited for a file that was gone. |
+| Seven of the first 500 of `growth` | Fixed in `ea42c3f79`. An erasure had never ended in an idle group. |
+| `calls` 1057346329545; `backups` 30172847393; `growth` 2071 | The audit was changed, in `13dc16af1` and `9343b1794`: the first of the looser checks. |
+| `calls` 146, 346, 354, 393, 73025, 452896300753, 702341667673, 793133550793, 896835357770 | The audit was changed, in `012e59db6`: the second. |
+| `calls` 559579450873, 559579450922; `directory` 538794682555; `growth` 4156 | Faults of the simulator, which were corrected as above. |
+| A backup that was torn beside a late batch, and said that it was whole | Fixed in `a491623e9`. A review found it, and no seed had. |
+| A standby that stopped in the middle of a pruned span | Fixed in `efbac1e77`. It was found by reading. |
+
+## Trials on real processes
+
+Fifteen scripts that had shown faults of `c06151e8` ran unchanged on `0e2d283c8`, once each, on four cores of a busy machine. None showed a loss or a wrong answer.
+They covered tasks in an outage, drops, old clients, first reads, presence, two lost disks, backups, erasure, old versions, retired founders and PostgreSQL's wraparound stop.
+Only the daily reset of 300,000 players failed, for a bystander's latency. It [passes now](due-reminders.md), and is the only one that has run since.
+
+| also not repeated since these changes | last shown |
+| --- | --- |
+| 2,000 fresh seeds of `backups` | 1,999 on `61cc2b6a`, and the one was B9101. Backups have since come to meet late batches and growing groups. |
+| Those seeds without the cut's number; a backup of a million actors under load | [When the cut was built](consistent-cut.md#measured). |
+
+A standby of `c06151e8` was upgraded and promoted by hand, whole, and is in no test's old data. `OldDataIT` has that release's disks, backups and unfinished tasks, and passed on `c48d401ba`, as did `TaskShapesTest`.

@@ -1,6 +1,6 @@
 # E8003. A rejection hid a bug in its refund, or in its neighbour
 
-**Fixed.**
+**Partly fixed.**
 
 **Found by** a scripted simulation of the contract for tasks.
 
@@ -17,5 +17,8 @@ Now the compiler's `TaskWeaver` rewrites each class file that makes such a futur
 A join of the context's own, with `allOf` refused, would have broken every task that follows the cookbook, and still missed a chain that starts at `completedFuture`.
 
 A library that was compiled without Tern's processor keeps its plain futures. An exception that it handles on one lists the task if that is rejected later, and one that is thrown on one can still be hidden.
+
+**Left** By reading, so can one in the game's own code, on a future that the weaver passes over: one in a static field, one from `completedStage` or `failedStage`, or one made by a method reference such as `CompletableFuture::completedFuture`.
+An example is `allOf(rejected, DONE.thenRun(bug))`, where `DONE` is a constant. To adopt a plain future where a stage is chained to it, and not where it is made, would cover all three.
 
 **Test** `TaskAttacksTest#aBugBesideARejectionIsListed`. `#anExceptionThatWasHandledDoesNotHoldUpARejection` guards the other side.

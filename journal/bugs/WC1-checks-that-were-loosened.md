@@ -41,7 +41,7 @@ A stall there can skip one case. To fail one, it must last until a socket's firs
 | WC11 | Two cases of `JournalMirrorTest` for a host that holds its answers were deleted. | The mirror no longer looks at that. |
 | | R24 also judges a receipt that ends in a final doubt, and R116 is new. | Both are stricter. |
 
-[Four later ones](../replaced-tests.md#checks-that-are-looser-than-they-were) have a page of their own.
+[Later ones](../replaced-tests.md#checks-that-are-looser-than-they-were) have a page of their own.
 
 **Left to try** Trace the failures of WC4, and judge the lines of WC6. Repeat `TutorialIT` on busy cores. Have the seeds' last read wait for tasks that are in doubt.
 

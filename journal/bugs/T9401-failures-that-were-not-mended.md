@@ -1,0 +1,25 @@
+# T9401. A seed that still fails, and five failures that were not traced
+
+**Open.**
+
+## The seed
+
+On `b59900c72`: `./tern sim --seed 793133550825 --kind calls --trace`. It fails `CutOffRegionServes`: an update of a multi-instance actor ends in doubt after 1.7 s, with no tentative answer. Nothing is lost.
+
+The region has one node. Its store goes away at 2,942 ms and starts cold, which ends the shard's epoch. Further outages keep the shard from its next fence for 13 s.
+The check excuses a shard that has to be loaded again, but looks for its fence only up to 4 s after the outages that overlap the call. So by the trace this is a refusal of the kind of [M11](M11-no-store-no-cold-copies.md), which the check does not recognise.
+Why the first attempt had no answer in the 0.6 s before the epoch ended was not traced.
+
+**Left to try** Trace that. Then have the check take the end of an epoch from the cold start itself, which needs no wider bound.
+
+## Seen once on real processes
+
+None can be replayed.
+
+| failure | what is known |
+| --- | --- |
+| A run of the bench over sockets left 5 tentative answers with no verdict | The nodes were starved, and a third of the players could not connect. **If those verdicts never come, promise 5 is broken.** Nobody inquired with the receipts. |
+| `left` ran for 65 connected players in a starved run | It had no trace. Later runs showed [C9002](C9002-an-outage-in-a-leases-last-seconds-made-a-player-leave.md) and its limit, either of which would explain it. |
+| `SocketTest#aSocketsUpdatesOfAMultiInstanceActorKeepTheirOrder`, on `c48d401ba` | "This node is behind", in a whole run of the tests under a load of 110 on 32 cores. It passed alone. It may be [L9](L9-late-answers-at-a-restart-and-in-a-flood.md). |
+| `OldDataIT#aRegionOfTheLastReleaseGainsGroupsWithItsNodes`, in its first run | A new node fell silent, with no line in its log, as it founded a store group. The growth waited for it. Later runs passed. |
+| 21 of a region's 24 nodes were drained, twice, on four shared cores | One call of 6,152 was refused in the first run, and one took 4.9 s in the second. |
