@@ -87,7 +87,7 @@ A seed takes another path once the code has moved, so a later pass proves little
 | seeds, or find | what became of it |
 | --- | --- |
 | `calls` 73154 | **Open:** [M9401](bugs/M9401-a-pooled-update-gets-a-second-deadline.md). |
-| `calls` 793133550825 | **Open:** [T9401](bugs/T9401-failures-that-were-not-mended.md), which also has five failures on real processes. |
+| `calls` 793133550825 | **Open:** [T9401](bugs/T9401-failures-that-were-not-mended.md), which also has four failures on real processes. |
 | `calls` 702341667970, 702341668009 | Fixed in `10a63d3f8`: E9401. |
 | `calls` 452896300691, 471249365352, 896835357631; `receipts` 24019477887 | Fixed in `ee62c5375`. Questions to a silent witness had buried a link. |
 | `calls` 471249365144 | Fixed in the link's window, under which a state of 40 kB had taken four round trips. |

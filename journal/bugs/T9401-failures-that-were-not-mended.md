@@ -1,4 +1,4 @@
-# T9401. A seed that still fails, and five failures that were not traced
+# T9401. A seed that still fails, and four failures that were not traced
 
 **Open.**
 
@@ -20,6 +20,5 @@ None can be replayed.
 | --- | --- |
 | A run of the bench over sockets left 5 tentative answers with no verdict | The nodes were starved, and a third of the players could not connect. **If those verdicts never come, promise 5 is broken.** Nobody inquired with the receipts. |
 | `left` ran for 65 connected players in a starved run | It had no trace. Later runs showed [C9002](C9002-an-outage-in-a-leases-last-seconds-made-a-player-leave.md) and its limit, either of which would explain it. |
-| `SocketTest#aSocketsUpdatesOfAMultiInstanceActorKeepTheirOrder`, on `c48d401ba` | "This node is behind", in a whole run of the tests under a load of 110 on 32 cores. It passed alone. It may be [L9](L9-late-answers-at-a-restart-and-in-a-flood.md). |
-| `OldDataIT#aRegionOfTheLastReleaseGainsGroupsWithItsNodes`, in its first run | A new node fell silent, with no line in its log, as it founded a store group. The growth waited for it. Later runs passed. |
+| `OldDataIT#aRegionOfTheLastReleaseGainsGroupsWithItsNodes`, in its first run | A new node fell silent, with no line in its log, as it founded a store group. The growth waited for it. The next run passed. |
 | 21 of a region's 24 nodes were drained, twice, on four shared cores | One call of 6,152 was refused in the first run, and one took 4.9 s in the second. |
