@@ -2,11 +2,14 @@
 
 One page for each key decision: the problem, what was tried, and what failed.
 The *starting design* that some pages depart from was a plan made before the code. What became of it is in
-[docs/protocols.md](../docs/protocols.md).
+[the protocols](../runtime/core/README.md).
 [The status](status.md) says what is measured, missed and not yet run.
 
 ## Protocols
 
+- [The waits and refusals that each fix brought](cost-of-safety.md)
+- [Why each limit stays](why-limits-stay.md)
+- [Two faults at once: a run of every pair](every-pair.md)
 - [The shard: one commit a loop, and actors that rest as bytes](shard.md)
 - [Reads: a fence check for each, or a lease](reads.md)
 - [Reads that wait for no sync, and a beat that follows the load](beat.md)
@@ -87,6 +90,7 @@ The *starting design* that some pages depart from was a plan made before the cod
 - [The hops of a call](commit-hops.md)
 - [What a beat costs](cost-of-a-beat.md)
 - [Full gateways, and the peak as players make it](full-gateways.md)
+- [Restate, on the same machine](restate.md)
 - [Where the time goes at full size](where-time-goes.md)
 - [The baseline](baseline.md)
 - [The tail: why 5% of calls were late when the CPU was mostly idle](tail-latency.md)

@@ -4,11 +4,7 @@ What has been measured, missed and not run since `c06151e8`. [The known issues](
 
 ## Next
 
-1. The losses and wrong answers that have [a fix left to try](replaced-tests.md#is-a-fix-left-to-try): R9101, C9001 (a regression), A9005, G60, G161, G162, E8003, E8004, KN5, D113, KN10, and a stored result whose type changed. Then [T9001](bugs/T9001-verdicts-stop-while-standby-and-spare-lack-disk.md), which is new too, and R9102 and [four looser checks](replaced-tests.md#checks-that-are-looser-than-they-were).
-2. [B9101](bugs/B9101-a-restored-region-never-served-some-shards.md), a hang after a restore. Also, two fresh seeds of `recovery` failed and were not traced. They were run on other commits, so they will not replay: a restore into a cluster whose regions were still joining, and a refused backup.
-3. Why a call at a region's load costs no less than in `c06151e8`, though it did at `2a2abd25`.
-4. [What stands in the way of the peak](where-time-goes.md#what-stands-in-the-way), and failovers that refuse nothing.
-5. Not begun: [the lane](#the-lane), a hot copy's accounts, the peak over sockets, growing groups, and the studio's features.
+1. The known issues.
 
 ## Built
 
@@ -28,19 +24,30 @@ What has been measured, missed and not run since `c06151e8`. [The known issues](
 | Work leaves a slow machine | [slow-machines.md](slow-machines.md), [hosts-and-leaders.md](hosts-and-leaders.md) |
 | A backlog's results are written once | [results-written-once.md](results-written-once.md) |
 | Leases for watches and presence, and prompt pushes | [watch-leases.md](watch-leases.md) |
+| Two round trips for a call, and fewer beats | [commit-hops.md](commit-hops.md), [cost-of-a-beat.md](cost-of-a-beat.md) |
+| One link for all actors' journals and pushes. A late standby is sent only what lasts | [link-flow.md](link-flow.md), [catching-up.md](catching-up.md) |
+| A lobby keeps nothing for each player. Full gateways | [pooled-updates.md](pooled-updates.md), [full-gateways.md](full-gateways.md) |
+| Store groups grow | [store-growth.md](store-growth.md) |
+| The server starts tasks, which can sleep. Lazy reminders. Game parts. An audience for each login service | [server-tasks.md](server-tasks.md), [due-reminders.md](due-reminders.md), [game-parts.md](game-parts.md) |
 
-## Timed in turn with `c06151e8`
+## Timed in turn
 
-The peak with one busy region of 60,000 calls a second and two nearly idle ones, with standbys and no fault, on 32 cores that ran nothing else. Nodes were untrained, with `store.memory_mib = 768`. Bytes are those of all nodes from 95 to 140 s. Each pair of rows had a machine of its own.
+The peak with one busy region of 60,000 calls a second and two nearly idle ones, with standbys and no fault, on 32 cores that ran nothing else. Nodes were untrained, with `store.memory_mib = 768`.
+Each pair of rows had a machine of its own. A star marks a run whose cores waited over 80 s for the hypervisor, which raises every figure.
 
-| commit | µs a call | windows missed, of 176 | worst window | MB/s to files |
-| --- | --- | --- | --- | --- |
-| `c06151e8` | 77.6, 81.9, 80.5 | 9, 8, 8 | 28 to 29% | 182, 184, 183 |
-| `2a2abd25`, with late folding | 74.5, 80.0, 73.7 | 8, 8, 8 | 28% | 202, 200, 198 |
-| `c06151e8` | 81.5, 80.4, 87.9 (much steal) | 8, 8, 42 | 28% | 183, 186, 184 |
-| `6fd8a12d`, with early messages, placement and the new tables too | 83.9, 83.5, 89.6 | 1, 1, 8 | 98 to 99% | 183, 185, 184 |
+| commit | µs a call | windows missed, of 176 |
+| --- | --- | --- |
+| `c06151e8` | 77.6, 81.9, 80.5 | 9, 8, 8 |
+| `2a2abd25`, with late folding | 74.5, 80.0, 73.7 | 8, 8, 8 |
+| `c06151e8` | 81.5, 80.4, 87.9\* | 8, 8, 42 |
+| `6fd8a12d`, with early messages, placement and the new tables too | 83.9, 83.5, 89.6 | 1, 1, 8 |
+| `2a2abd25` | 123.2\*, 83.5, 81.4 | 107, 9, 8 |
+| `19a6f9c0`, before the cheaper beats | 96.0\*, 85.8, 87.8 | 24, 8, 1 |
+| `c06151e8` | 87.0\*, 118.6\*, 100.3\* | 15, 123, 61 |
+| `5fcb1d82`, with the cheaper beats and the link | 68.0, 103.0\*, 68.9 | 1, 87, 1 |
 
-**So no CPU is saved, where the goal is 50 µs, and no run passed.** The worst window was always `match_end`, which early messages have nearly mended. Not timed in turn: the half-length peak, the lobby, and sockets.
+**A call now takes about 68 µs where it took 80, and the goal is 50. No run passed.** All three of the release's last runs met steal, so that saving rests on its quiet runs on other machines.
+The one window that still misses is `match_end` from singapore, by one or two calls of 90. The median call takes 2 ms longer than in the release. Not timed in turn: the half-length peak, the lobby, and sockets.
 
 ## Measured once
 
@@ -48,66 +55,62 @@ On one machine, which was two to four times overloaded, unless said. Each page h
 
 | what | result | goal |
 | --- | --- | --- |
-| [The peak at full size](where-time-goes.md), twice, on 45 and 48 machines | 14% and 16% of players' updates on time; rule 4 broken in both | passes |
-| A standby's cost, over none | 20% more CPU; 65% more bytes to disk, and 110% to files | 10%; 60% |
-| The tables' writes | 14% fewer | half |
-| A `match_end` | 18% cheaper | half |
-| The lobby's confirmations with no fault, p99 | 1,450 ms, but one window of ten missed | 1,500 |
-| A drain | 392 to 505 bytes to disk an update; first verdicts after 5 to 13 s | 250; 2 s |
-| A present player | 7.5 to 10 µs a second; it was 81. With the clients' default pings, 25 | 8 |
-| A call over a socket | 5.7 times the floor | 2.3 |
-| Fifteen scripts of known faults | [no loss or wrong answer](replaced-tests.md#trials-on-real-processes) | |
-| `./tern test` on `b3f532f9`, with little beside it | 6,099 passed and one failed, in 1,331 s. That case was wrong, and passes as replaced | 900 s |
-| Fresh seeds on `61cc2b6a`: of all kinds; of backups | 600 of 600; 1,999 of 2,000, and the one is [B9101](bugs/B9101-a-restored-region-never-served-some-shards.md) | |
+| [The peak at full size](where-time-goes.md), four times, on 45 to 54 servers | It has not passed | passes |
+| A standby's cost, over none, before the cheaper beats | 20% more CPU; 65% more bytes to disk | 10%; 60% |
+| The tables' writes; a `match_end` | 14% fewer; 18% cheaper | half; half |
+| `lobby.toml` at 0.5 and half length, and `lobby-drain.toml`, on `d4967ef2` with counters, on a quiet machine | Both missed. The first had no result in 420 s, and the second had 16 million left after 100 s. The machine's one disk was at its limit in both | pass |
+| A drain | 358 bytes to disk an update; first verdicts after 8 to 12 s, since they wait for a rebase of the whole queue | 250; 2 s |
+| The ordering thread | 0.31 µs an update alone, and 0.5 to 0.75 on a shared node | 0.4 |
+| The link | A quiet actor's verdict beside a backlog at 8 Mbit/s takes 0.35 s, and took 10. It adds about 900 lines more than it deletes, and shipping is not on it | fewer lines |
+| A pooled update, on the copy's loop | 2.6 to 2.9 µs at 150,000 a second from 3 million players, with emulated gateways; 11 µs at 20,000 a second from real sockets | 4 |
+| An idle present player; an idle watcher, with the shipped clients | 8.4; 6.5 µs a second | 8; 0.7 |
+| A call over a socket; a push | 4.4 times the floor; 21 µs | 2.3; 20 |
+| A killed node's 9,000 players | back in 19 s. Those who stayed were 38 and 56% on time, in void runs | 30 s; on time |
+| A bystander during a daily reset | 6.2 ms, against 3.5 | under twice |
+| A post with its rank, at a million players | 63 to 77% of the rate at a thousand | half |
+| `./tern test` | over 1,300 s | 900 s |
 
 ## Tried by others than their authors
-
-Each was tried beside deploys, promotions, restores and leaves, as far as this says.
 
 | protocol | result |
 | --- | --- |
 | The directory | A9002 and A9005. Not tried: a rebuild on both sides of a cut, and a deploy with two machines down |
-| Late folding | A9001, A9003 and A9004. A copy of files has met no deploy, restore or leave. Giving way was first tried at full size, and showed T9001 |
+| Late folding | A9001, A9003 and A9004. A copy of files has met no deploy, restore or leave |
 | Early messages | 53 scripted promotions held. Not tried beside a restore |
-| Results written once; leases of presence | Four and five scripted cases held, in `KeptResultsTest` and `IdleRoomsTest` |
-| The wait for a witness; leaving slow machines; R9101's fix | Not tried |
+| Results written once; leases of presence | Four and five scripted cases held |
+| Witnesses that hold batches | One torn backup, since fixed |
+| The link | Seven scripted cases held, of a deploy, a leave, a promotion and a restore |
+| Tasks that the server starts, or that sleep | E9401, since fixed. Sixteen scripted cases held; whether each loss in a restore is listed was not checked |
+| Pooled updates | Six promotions held. No deploy, restore or erasure |
+| Lazy reminders | They held beside trades and a leave. No deploy, promotion or restore |
+| Growing groups; minted keys and `@Added`; shipping only what lasts; R9101's vectors | **Only read** |
+| Giving up holders that lack disk; the game parts; `store.rejoins` | **Not tried** |
 
 ## Missed, of the house
 
-- The tests take 22 minutes, and have not run on two cores. The manual is no shorter. The audit's [move](audit-move.md) is incomplete, and the scripts in `tests/lint/old-files.txt` are still excused from the lint.
-- `OwnedActor`, `ActorEffects`, `OwnershipRecord`, `Copy`, `CopyReplicator`, `CallMessage`, `BatchOrderer`, `ShardMeta` and `TaskRun` are not split.
-- The memory budget is no proof. Followers' logs, peers' queues and promoted hosts lie outside it. That the budget for tasks' runs ends a collapse on small heaps is shown only in the simulator.
+- The tests take too long, and have not run on two cores. The manual is far over 45,000 words. The audit's [move](audit-move.md) is incomplete, and the scripts in `tests/lint/old-files.txt` are still excused from the lint.
+- `OwnedActor`, `ActorEffects`, `OwnershipRecord`, `CallMessage`, `BatchOrderer`, `TaskRun` and `TaskLog` are not split.
+- Bans that widen are replaced only in part: E11, E12, E13 and E32 stay open in part.
+- The memory budget is no proof. Followers' logs, peers' queues, promoted hosts and a link's large message lie outside it.
 
 ## Not run
 
-- The whole of `./tern promises`, `./tern audit` and `./tern mutate`. So nobody has checked clients' records against the promises since these changes, but for the quick audit and the bench.
-- `lobby.toml`, `sockets.toml`, 100,000 sockets on a node, and the death of a full gateway.
-- The restore of a million actors.
+- The whole of `./tern promises`, `./tern audit` and `./tern mutate`. Only the scenarios `large`, `destroyed` and `spared` ran. So nobody has checked clients' records against all the promises since these changes.
+- Thousands of fresh seeds on the last code. Over successive builds there were about 4,400 with the link, of which a third had thin links, 900 of standbys, and over 1,100 of growth.
+- `peak-sockets.toml` at its 500,000 sockets, and `players-steps.toml` on 3 and 24 machines. Both are rehearsed on one. The peak on 1,000 machines.
+- `lobby.toml` on the last code, on tmpfs, or at full size. The soak of `sockets-lobby.toml`.
+- The restore of a million actors. `./tern release` with the module of parts.
 - Stored presence, stored results and standbys of `c06151e8` are in no test's old data. The first and the last were opened by hand.
-- On real nodes: a leave, a promotion or a deploy during a backup; `tern gone --url`; the race of a drop with a rollout.
-- Many new tests were not seen to fail without their fixes: most of those of tasks' attacks, KN4's and KN5's, `WatchLeasesTest`, `PushWindowTest`, `MergePlanTest`, `LagMeterTest` and `DirectoryFaultsIT`. The notices of waiting commands have none.
+- On real nodes: a leave, a promotion or a deploy during a backup; a witness that gives batches back; `host.silence_ms`.
+- The sample does not use the game parts. Names, friends, the matchmaker and mail are not timed, and no part has met a deploy or a restore. Nobody has rebuilt the studio's game from the archive.
+- Of a developer's day, only the skipping of time is built.
+- Many new tests were not seen to fail without their fixes: most unit tests of placement, the link's window, logins, pools, heartbeats and the new interfaces for tasks, and most of those of tasks' earlier attacks.
 
 ## Unexplained, or rough
 
 - On a crowded machine, sound nodes are sometimes named slow for some seconds. That counts against "All is well", which some tests assert.
-- In one flood at 256 MiB, 6 of 187 accepted updates of shared actors were not read back within 25 s.
-- A hot copy's tentative answer waits for its commit unless that takes 100 ms, so it is late wherever commits are. 400,000 such updates were rejected as lost on starved hosts.
-
-## Designs for what is not begun
-
-### The lane
-
-The gate and the connection keep order, so asking what has arrived can replace every timer that repeats. Any window that times a round trip takes a gate or a starved loop for a thin link, so count bytes.
-
-1. One lane for each loop and remote host. An actor's stream starts again from its positions when the connection or either epoch changes, and that is the only repeat.
-2. The lane pulls 64 KiB from each ready actor in turn. An actor is ready once its position is shipped, so the gate holds no bytes.
-3. There are two numbers: bytes on the wire, returned on arrival, and room, which the receiver grants and returns when it has saved them.
-4. Wherever a receiver now drops a message in silence, it must end that stream instead. List those places first.
-5. Move journals onto it, then pushes, then shipping.
-
-A hot journal must stay in the standby, or a promoted copy could give no true verdict. A holder that catches up could skip values that the log later replaces.
-
-### `LogVector`, for growing groups
-
-`c06151e8` stored the revision at position `groups`, which the reader does not know. So the founding count must reach `LogVector.read` through `ShippedEntry`, `LogSpan`, `StandbyRequest`, `FillStep`, `StandbyEntries.needs`, `StandbyRows` and `VectorRow`.
-If one is missed, a promotion drops entries. R9101's fix changes the same vectors.
+- In one flood at 256 MiB, 6 of 187 accepted updates of shared actors were not read back within 25 s. One starved run of sockets left 5 tentative answers without a verdict.
+- A hot copy's tentative answer waits for its commit unless that takes 100 ms, so it is late wherever commits are.
+- A group for each node is not the default. It halves a commit's time on separate machines, and nearly triples the logs' CPU.
+- The market's seeds seldom catch the planted `REPLY_BEFORE_COMMIT`: none of 1,000 did on `c48d401b`.
+- A new node that has kept no keys answers 401 while its login service is away.

@@ -2,7 +2,7 @@
 
 These are the bugs that were known in `675720e5` or `77c1a9ed`, and those that were found while they were being mended. [Earlier ones](../bugs.md) are in one table.
 Each page says how its bug showed, its cause, its fix and its test. [The known issues](../../README.md#known-issues) list those that are open,
-and [the results](../../docs/waits.md) say what the fixes cost.
+and [the waits and refusals](../cost-of-safety.md) say what the fixes cost.
 
 Of 726 bugs, 612 are fixed, 15 are stated limits, 75 are partly fixed and 24 are open.
 A bug counts as partly fixed if its page admits that any of it is left, other than a limit that the manual states. The list is not complete: each area that was read closely gave more.

@@ -26,6 +26,9 @@
         <include>clients/csharp/src/**</include>
         <include>deploy/**</include>
         <include>docs/**</include>
+        <include>runtime/core/README.md</include>
+        <include>runtime/store-raft/README.md</include>
+        <include>tools/bench/README.md</include>
       </includes>
     </fileSet>
   </fileSets>
