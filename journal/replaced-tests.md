@@ -1,7 +1,7 @@
 # Replaced tests, and what is left of the losses
 
 A fault test may be replaced only by one as strict, and a bug that loses data is closed only once no fix is left to try.
-This page checks both for the changes from `814d4ef0d` to `8362c3b98`. The judgements are model-labelled, by a model that wrote none of those changes. They come from reading the diffs, and from replaying 14 seeds on `b59900c72`.
+This page checks both for the changes from `814d4ef0d` to `37f8e4b54`. The judgements are model-labelled, by a model that wrote none of those changes. They come from reading the diffs, and from replaying 14 seeds on `b59900c72`.
 
 ## Checks that are looser than they were
 
@@ -51,7 +51,7 @@ The changes from `c06151e8` to `814d4ef0d` were read in the same way, in two par
 
 ## The promises
 
-The five are unchanged. Of the rest of `docs/promises.md`, one is stronger: a view over 8 MiB still takes small updates. Four are weaker.
+The five are unchanged. `docs/promises.md` passed its limits to `docs/limits.md`, and its reasons to [the journal](why-limits-stay.md). Of the rest, one is stronger: a view over 8 MiB still takes small updates. Four are weaker.
 
 | promise | what it gave up |
 | --- | --- |
