@@ -72,3 +72,7 @@ Three nodes took 5,000 calls a second each, for 152 µs a call. The floor took 3
 Nothing else of the gateway's own is over 1.5 µs, so no more was cut. The goal needs the store and the host to cost a third of what they do at this rate.
 
 The frames of watches in that profile took 21 µs for each push of a player's own watch, against a goal of 20. As a difference of windows it was 11 and -2, which is within the noise.
+
+## Half a million sockets
+
+One machine holds 27,000 sockets with their generators. On separate machines, do 504,000 connect and stay present, what does each cost, and do a killed node's players come back while the others stay on time?
