@@ -1,5 +1,7 @@
 # Where the time goes at full size
 
+[The fourth run](#the-fourth-run) is the latest, and [what stands in the way](#what-stands-in-the-way) follows it.
+
 ## The question
 
 The whole peak needs more than 32 cores and 46 million stored actors, so one machine cannot run it. It has never run with standbys.
@@ -110,7 +112,7 @@ The machines differ, and many changes lie between the two, so no row is the gain
 - **Guests gave way, and the lobby stopped** ([T9001](bugs/T9001-verdicts-stop-while-standby-and-spare-lack-disk.md)). Virginia's guests used only nine of its twelve nodes, and one disk filled all the same.
 - **The generators still lagged,** for 28% of late calls, and for most of frankfurt's. Twice as many did not help, so it is not their number. That is untraced.
 
-## What stands in the way
+## What stood in the way then
 
 | | the measurement | next |
 | --- | --- | --- |
@@ -188,3 +190,38 @@ Nothing was forked or applied twice, but 9.1 million tentative updates had no ve
 
 A standby now moves only to a region that holds no copy, and holders that lack disk are given up. At full size, do the standbys settle, does every verdict arrive, and is all read back after the power cut?
 With no gate shut, how long does a failover take?
+
+## The fourth run
+
+**In short: every safety rule held, all 46.6 million actors were read back, and 1,900 calls failed of over 141 million. But only 34% of players' updates were on time, and the run is void for its generators' lag.**
+
+It was of `b59900c7`, once: 54 servers of 6 or 7 cores and two loops, with a group for each, and one generator of 8 cores in each region.
+**Frankfurt had no ready standby.** All twelve of its groups began on the same three nodes of virginia, and one of those lacked disk just before the run. So the standby was given up, and the figures lack its cost.
+
+| phase | took | limit | half done | 90% and last | computing | sending | disk | stolen | idle | what they waited for, and why the last were last |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| loading | 448 s | 80 s | 438 s | 448 s | | | | | | The directory's applying thread, as before. |
+| the peak from 60 to 120 s: a commit | p50 9.6 ms, p99 47 | 4 ms | | | 17% | 26% | 3% | 16% | 37% | 6 to 10 ms on most sound machines, and 17 to 25 on the worst of those with over two cores stolen. |
+| a call, over the whole peak | p50 23 ms, p99 356 | 9 and 52 ms: the control in its median region | | | | | | | | At its host it took 10 ms. The rest is the way there and back, the generator's lag, and calls abroad. |
+| CPU | 156 µs a call, and 56 in tunnels | 15 µs | | | | | | | | Host loops 65, store loops 33, logs 23, applying 7, readers 7. Threads woke 720,000 times a second. |
+| the kill, the pause, the power loss: the longest wait | 2.2, 2.9, 5.7 s | 0.9 s | | | | | | | | The longest were tasks and shared actors' calls. 0, 1 and 1,897 calls failed. |
+| reading back | 133 s | 20 s | 111 s | 133 s | | | | | | Hosts refused reads as waking too many actors. |
+
+| | first run | second | third | fourth |
+| --- | --- | --- | --- | --- |
+| players' reads on time | 20% | 36% | 40% | 50% |
+| players' updates on time | 14% | 16% | 25% | 34% |
+| tentative updates with no verdict in time | 107,000 | 11 million | 9 million | 0 |
+| calls a second for each core that Tern used | 7,900 | | 6,600 | 6,400 |
+| windows that the control missed, of 120 | 91 | 71 | 87 | 84 |
+
+## What stands in the way
+
+| | the measurement | next |
+| --- | --- | --- |
+| The machines | The control, which is two round trips and a sync, missed 84 of 120 windows. Its p99 was 34 to 59 ms in every region, against a deadline of 20. | No design passes on these. Machines with cores of their own would show what Tern can do. |
+| The generators | The bench blames their lag for 36% of late calls. It follows their machines' steal. | Start more machines than are needed, and give the generators the soundest. |
+| Starved machines keep quiet shards | Eleven of 54 had over two cores stolen, and nine of those still served. | Hand shards over warm, so that moving is cheap. |
+| A group for each node | It saves a round trip, but logs take 23 µs a call where they took 7. | One log, one commit and one witness message for a node. |
+| A guest's replicas | A standby's groups all begin on three nodes, and one of those ran short. Why they did not spread in time is untraced. | Found them spread. |
+| Failovers | 2.2 to 5.7 s | Trace the power loss. Copies wait out a lease of 750 ms. |

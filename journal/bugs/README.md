@@ -4,7 +4,7 @@ These are the bugs that were known in `675720e5` or `77c1a9ed`, and those that w
 Each page says how its bug showed, its cause, its fix and its test. [The known issues](../../README.md#known-issues) list those that are open,
 and [the waits and refusals](../cost-of-safety.md) say what the fixes cost.
 
-Of 726 bugs, 612 are fixed, 15 are stated limits, 75 are partly fixed and 24 are open.
+Of 728 bugs, 611 are fixed, 15 are stated limits, 76 are partly fixed and 26 are open.
 A bug counts as partly fixed if its page admits that any of it is left, other than a limit that the manual states. The list is not complete: each area that was read closely gave more.
 
 A test class in the last column has a case that is marked `@ExpectedToFail` with the bug's id. `./tern bugs ID` runs [a script](../../tests/bugs/README.md) on real processes.
@@ -800,7 +800,7 @@ These are suspicions from reading, or places where nobody has looked.
 | [B8005](B8005-a-local-restore-picks-the-old-name.md) | `tern up --restore` picks the name of the backup's own cluster, and is refused. | fixed |
 | [E8001](E8001-a-query-that-had-succeeded-timed-out.md) | A query that had succeeded timed out in the next run. | fixed |
 | [E8002](E8002-work-that-was-not-awaited-was-forgotten.md) | Work that was not awaited was forgotten. | fixed |
-| [E8003](E8003-a-rejection-hid-a-bug.md) | A rejection hid a bug in its refund, or in its neighbour. | fixed |
+| [E8003](E8003-a-rejection-hid-a-bug.md) | A rejection hid a bug in its refund, or in its neighbour. | **partly fixed** |
 | [E8004](E8004-the-copy-of-a-result-answered-otherwise.md) | The copy of a result of work answered otherwise. | fixed |
 | [E8005](E8005-a-card-was-charged-at-every-retry.md) | Behind a generic helper, a card was charged at every retry. | fixed |
 | [E8006](E8006-a-rollout-dropped-confirmed-values.md) | A rollout dropped values that were confirmed after the count. | fixed |
@@ -825,6 +825,8 @@ These are suspicions from reading, or places where nobody has looked.
 | [R9102](R9102-a-second-letter-waits-when-a-standby-goes-early.md) | A second letter waits a second if a standby goes soon after the start. | fixed |
 | [C9002](C9002-an-outage-in-a-leases-last-seconds-made-a-player-leave.md) | An outage in a lease's last seconds made a connected player leave. | fixed |
 | [E9401](E9401-a-sleeper-missed-a-step-of-the-clock.md) | A task that slept with its mark missed a step of the clock. | fixed |
+| [M9401](M9401-a-pooled-update-gets-a-second-deadline.md) | A pooled update gets a second deadline. | **open** |
+| [T9401](T9401-failures-that-were-not-mended.md) | A seed that still fails, and four failures that were not traced. | **open** |
 
 ## Other names of the same bugs
 
