@@ -27,6 +27,7 @@ final class BlockingRun {
   private static final ThreadLocal<BlockingRun> CURRENT = new ThreadLocal<>();
   private static final long TURN_MS = 50;
   private static final long LONGEST_SLEEP_MS = 128;
+  private static final int MOST_COLLECTIONS = 3;
   private static final Set<BlockingRun> ALL = ConcurrentHashMap.newKeySet();
 
   /** How many runs are past their limit, and computing where they cannot be stopped. */
@@ -55,7 +56,7 @@ final class BlockingRun {
   private boolean ended;
   private boolean sawTick;
   private volatile boolean greedy;
-  private volatile boolean passedCollection;
+  private final AtomicInteger collectionsPassed = new AtomicInteger();
 
   /** Whether the work is to heed its next check. Such work is counted in {@link RunChecks}. */
   private boolean flagged;
@@ -148,17 +149,20 @@ final class BlockingRun {
 
   /**
    * Long work has its garbage promoted, so only a whole collection shows what it keeps. That stalls
-   * the node, so work that has passed one is judged again only once the reserve is spent.
+   * the node, so work that has passed a few is judged again only once the reserve is spent. One is
+   * too few: work that grows steadily comes to the first just as it nears its budget, and often
+   * passes.
    */
   private void judgeMemory() {
-    if (greedy || !memory.exceeded(1) || (passedCollection && !HeapReserve.reserveSpent())) {
+    boolean trusted = collectionsPassed.get() >= MOST_COLLECTIONS;
+    if (greedy || !memory.exceeded(1) || (trusted && !HeapReserve.reserveSpent())) {
       return;
     }
     System.gc();
     if (memory.exceeded(1)) {
       greedy = true;
     } else {
-      passedCollection = true;
+      collectionsPassed.incrementAndGet();
     }
   }
 

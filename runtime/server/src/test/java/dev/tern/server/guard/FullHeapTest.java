@@ -7,6 +7,8 @@ import dev.tern.api.Context;
 import dev.tern.api.spi.RunStopped;
 import dev.tern.server.config.JvmOptions;
 import java.io.IOException;
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,6 +32,11 @@ class FullHeapTest {
   @Test
   void norDoThePagesThatBlockingWorkHasDoneWith() throws IOException {
     assertThat(outputOf(PagedWork.class, "-Xms512m", "-Xmx512m")).contains("all ran");
+  }
+
+  @Test
+  void workThatHasPassedACollectionIsStillStoppedBeforeTheHeapIsFull() throws IOException {
+    assertThat(outputOf(LateHoarder.class, "-Xms512m", "-Xmx512m")).contains("stopped in time");
   }
 
   @Test
@@ -139,13 +146,55 @@ class FullHeapTest {
 
     private static String report() {
       for (int page = 0; page < 60; page++) {
-        List<byte[]> rows = new ArrayList<>();
-        while (rows.size() < 80 * 8192) {
-          rows.add(new byte[108]);
-          RunChecks.pollInLoop();
-        }
+        keepRows(80 * 8192);
       }
       return "all ran";
+    }
+  }
+
+  private static void keepRows(int count) {
+    List<byte[]> rows = new ArrayList<>();
+    while (rows.size() < count) {
+      rows.add(new byte[108]);
+      RunChecks.pollInLoop();
+    }
+  }
+
+  /** It makes pages until their garbage has earned a whole collection, and then keeps all. */
+  static final class LateHoarder {
+    static void main() throws Exception {
+      OutOfMemoryExit.install();
+      ClassLoader loader = LateHoarder.class.getClassLoader();
+      try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+        System.out.println(
+            threads
+                .submit(() -> BlockingRun.call(LateHoarder::work, null, loader, 60_000, 0))
+                .get());
+      }
+    }
+
+    private static String work() {
+      for (int page = 0; page < 60 && wholeCollections() == 0; page++) {
+        keepRows(80 * 8192);
+        BlockingRun.checkMemory();
+      }
+      List<byte[]> kept = new ArrayList<>();
+      try {
+        while (!HeapReserve.reserveSpent()) {
+          kept.add(new byte[64 << 10]);
+          BlockingRun.checkMemory();
+        }
+        return "spent the reserve on " + kept.size() + " arrays";
+      } catch (RunStopped _) {
+        return HeapReserve.reserveSpent() ? "stopped late" : "stopped in time";
+      }
+    }
+
+    private static long wholeCollections() {
+      return ManagementFactory.getGarbageCollectorMXBeans().stream()
+          .filter(it -> it.getName().equals("G1 Old Generation"))
+          .mapToLong(GarbageCollectorMXBean::getCollectionCount)
+          .sum();
     }
   }
 
