@@ -17,7 +17,7 @@ Greedy work is stopped at every later check, or by force, and fails like any oth
 **A failed attempt** Once the reserve was spent, any work that caught the error, or that looped and had seen the heap fill, was stopped too. With arrays of 1 MiB between waits, a node still ended in three runs of five, and honest work could be hit. It was left out.
 
 **Third fix** `HeapIT` lost a node on a busy machine, to work that filled the heap inside the JDK. Work that had passed one whole collection was judged again only once the reserve was spent, and steady growth often passes the first narrowly.
-Now it must pass three. Of 50 such runs in a bare JVM of 256 MiB on busy cores, 24 were judged only after the reserve was spent and 4 met an `OutOfMemoryError`. With three collections, 6 and none did.
+Now it must pass three. Of 50 such runs in a bare JVM of 256 MiB on busy cores, 24 were judged only after the reserve was spent and 4 met an `OutOfMemoryError`. With three collections, 6 and none did. The work and its watch often judge at once; while that counted as two passes, the test below failed 4 runs of 25, and since then none of 150.
 The node's log does not show that this was its cause, and force still [races with such a loop](../heap.md#what-is-left). Honest work that promotes much garbage may now stall its node three times, not once.
 
 **Test** `FullHeapTest#workThatHasPassedACollectionIsStillStoppedBeforeTheHeapIsFull` is for the third fix. `HeapIT#greedyBlockingWorkFailsAndCostsNoNode` lost its nodes without the second fix, and `UnattendedTaskTest#oneWhoseWorkEndsItsNodeLeavesTimeForARestartAndIsSoonListed` fails without the first.

@@ -154,7 +154,8 @@ final class BlockingRun {
    * passes.
    */
   private void judgeMemory() {
-    boolean trusted = collectionsPassed.get() >= MOST_COLLECTIONS;
+    int passed = collectionsPassed.get();
+    boolean trusted = passed >= MOST_COLLECTIONS;
     if (greedy || !memory.exceeded(1) || (trusted && !HeapReserve.reserveSpent())) {
       return;
     }
@@ -162,7 +163,8 @@ final class BlockingRun {
     if (memory.exceeded(1)) {
       greedy = true;
     } else {
-      collectionsPassed.incrementAndGet();
+      // The work and the watch often judge at once, which counts as one pass.
+      collectionsPassed.compareAndSet(passed, passed + 1);
     }
   }
 
