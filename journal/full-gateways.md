@@ -76,3 +76,15 @@ The frames of watches in that profile took 21 µs for each push of a player's ow
 ## Half a million sockets
 
 One machine holds 27,000 sockets with their generators. On separate machines, do 504,000 connect and stay present, what does each cost, and do a killed node's players come back while the others stay on time?
+
+**They connected, and the run failed.** It was `peak-sockets.toml` on `b59900c7`, once, on 42 servers of three shared cores and 32 generators of two. A process there may open 20,000 files. The verdict was `UNSAFE`, and it is void too.
+
+| what | result |
+| --- | --- |
+| sockets served at once | 503,572 |
+| safety | Nothing was lost, forked or applied twice. But there were 6,279 violations of rule 1, and two answers had no verdict: [C9401](bugs/C9401-players-left-late-among-half-a-million.md) |
+| CPU | 37 cores for 33,000 calls a second, which is 73 µs a second for each player, or 1,100 µs a call. The sockets' loops took 12 of them, and the hosts' 10. Tunnels took 20 more |
+| players' updates on time | 8%. The bench blames the generators for 84% of the late calls, and the control missed 107 of 120 windows |
+| the kill | 10,904 players were away, and the last came back after 45 s. 81,000 calls failed. Those who stayed were 15% on time |
+
+A node had 800 calls a second, so little was batched: threads woke about nine times for each call. The generators were too small, so only the count of sockets and the CPU mean much.

@@ -4,7 +4,11 @@ What has been measured, missed and not run since `c06151e8`. [The known issues](
 
 ## Next
 
-1. The known issues.
+1. What may be a loss or a wrong answer: [C9401](bugs/C9401-players-left-late-among-half-a-million.md) and [T9401](bugs/T9401-failures-that-were-not-mended.md), which are not traced; E8003 and R9101, which have [a fix left](replaced-tests.md#is-a-fix-left-to-try); and a `SeasonBoard`'s ranks after a partial restore.
+2. A standby's replicas begin on three nodes, and a full one now costs the region its standby. Then [M9401](bugs/M9401-a-pooled-update-gets-a-second-deadline.md), whose page has the fix, and [four checks that are looser](replaced-tests.md#checks-that-are-looser-than-they-were). That page also lists the lesser promises that are weaker.
+3. The scripts of known faults and 2,000 seeds of backups, on the last code. Attacks on what was [only read or not tried](#tried-by-others-than-their-authors).
+4. [What stands in the way of the peak](where-time-goes.md#what-stands-in-the-way), and the lobby, which has not run on the last code.
+5. The runs and the parts of the studio's work that are under [Not run](#not-run), and the house.
 
 ## Built
 
@@ -55,7 +59,7 @@ On one machine, which was two to four times overloaded, unless said. Each page h
 
 | what | result | goal |
 | --- | --- | --- |
-| [The peak at full size](where-time-goes.md), four times, on 45 to 54 servers | It has not passed | passes |
+| [The peak at full size](where-time-goes.md), four times, on 45 to 54 servers | 14, 16, 25 and 34% of players' updates on time. The last kept every safety rule, was void for its generators, and had no ready standby for frankfurt. The control missed most windows in each | passes |
 | A standby's cost, over none, before the cheaper beats | 20% more CPU; 65% more bytes to disk | 10%; 60% |
 | The tables' writes; a `match_end` | 14% fewer; 18% cheaper | half; half |
 | `lobby.toml` at 0.5 and half length, and `lobby-drain.toml`, on `d4967ef2` with counters, on a quiet machine | Both missed. The first had no result in 420 s, and the second had 16 million left after 100 s. The machine's one disk was at its limit in both | pass |
@@ -65,10 +69,12 @@ On one machine, which was two to four times overloaded, unless said. Each page h
 | A pooled update, on the copy's loop | 2.6 to 2.9 µs at 150,000 a second from 3 million players, with emulated gateways; 11 µs at 20,000 a second from real sockets | 4 |
 | An idle present player; an idle watcher, with the shipped clients | 8.4; 6.5 µs a second | 8; 0.7 |
 | A call over a socket; a push | 4.4 times the floor; 21 µs | 2.3; 20 |
+| [Half a million sockets](full-gateways.md#half-a-million-sockets), on 42 servers | 503,572 held, at 1,100 µs a call. Unsafe and void | |
+| A region that grows from 3 nodes to 24 and shrinks, twice, at 70 calls a second | No call failed as it grew. As it shrank, one run had a refusal and the other a call of 4.9 s, neither explained | none |
 | A killed node's 9,000 players | back in 19 s. Those who stayed were 38 and 56% on time, in void runs | 30 s; on time |
 | A bystander during a daily reset | 6.2 ms, against 3.5 | under twice |
 | A post with its rank, at a million players | 63 to 77% of the rate at a thousand | half |
-| `./tern test` | over 1,300 s | 900 s |
+| `./tern test` | On `37f8e4b5`, with little beside it: 6,385 passed and one failed, in 1,384 s. In that case of `HeapIT` a node ran out of memory. The likely race is narrowed, and not gone ([E221](bugs/E221-a-tasks-work-ended-node-after-node.md)) | 900 s |
 
 ## Tried by others than their authors
 
@@ -78,7 +84,7 @@ On one machine, which was two to four times overloaded, unless said. Each page h
 | Late folding | A9001, A9003 and A9004. A copy of files has met no deploy, restore or leave |
 | Early messages | 53 scripted promotions held. Not tried beside a restore |
 | Results written once; leases of presence | Four and five scripted cases held |
-| Witnesses that hold batches | One torn backup, since fixed |
+| Witnesses that hold batches | One torn backup, since fixed. No deploy or leave |
 | The link | Seven scripted cases held, of a deploy, a leave, a promotion and a restore |
 | Tasks that the server starts, or that sleep | E9401, since fixed. Sixteen scripted cases held; whether each loss in a restore is listed was not checked |
 | Pooled updates | Six promotions held. No deploy, restore or erasure |
@@ -88,7 +94,7 @@ On one machine, which was two to four times overloaded, unless said. Each page h
 
 ## Missed, of the house
 
-- The tests take too long, and have not run on two cores. The manual is far over 45,000 words. The audit's [move](audit-move.md) is incomplete, and the scripts in `tests/lint/old-files.txt` are still excused from the lint.
+- The tests take too long, and have not run on two cores. The manual has 78,500 words, against 45,000, and nothing checks its links. Its tables of waits were not checked against the code. The audit's [move](audit-move.md) is incomplete, and the scripts in `tests/lint/old-files.txt` are still excused from the lint.
 - `OwnedActor`, `ActorEffects`, `OwnershipRecord`, `CallMessage`, `BatchOrderer`, `TaskRun` and `TaskLog` are not split.
 - Bans that widen are replaced only in part: E11, E12, E13 and E32 stay open in part.
 - The memory budget is no proof. Followers' logs, peers' queues, promoted hosts and a link's large message lie outside it.
@@ -96,8 +102,8 @@ On one machine, which was two to four times overloaded, unless said. Each page h
 ## Not run
 
 - The whole of `./tern promises`, `./tern audit` and `./tern mutate`. Only the scenarios `large`, `destroyed` and `spared` ran. So nobody has checked clients' records against all the promises since these changes.
-- Thousands of fresh seeds on the last code. Over successive builds there were about 4,400 with the link, of which a third had thin links, 900 of standbys, and over 1,100 of growth.
-- `peak-sockets.toml` at its 500,000 sockets, and `players-steps.toml` on 3 and 24 machines. Both are rehearsed on one. The peak on 1,000 machines.
+- Thousands of fresh seeds on the last code. Over successive builds there were about 4,400 with the link, of which a third had thin links, 900 of standbys, and 1,780 of growth.
+- `players-steps.toml` on 3 and 24 machines, which is rehearsed on one. The peak on 1,000 machines. A node of 100,000 sockets.
 - `lobby.toml` on the last code, on tmpfs, or at full size. The soak of `sockets-lobby.toml`.
 - The restore of a million actors. `./tern release` with the module of parts.
 - Stored presence, stored results and standbys of `c06151e8` are in no test's old data. The first and the last were opened by hand.
@@ -113,4 +119,5 @@ On one machine, which was two to four times overloaded, unless said. Each page h
 - A hot copy's tentative answer waits for its commit unless that takes 100 ms, so it is late wherever commits are.
 - A group for each node is not the default. It halves a commit's time on separate machines, and nearly triples the logs' CPU.
 - The market's seeds seldom catch the planted `REPLY_BEFORE_COMMIT`: none of 1,000 did on `c48d401b`.
+- In one run of `OldDataIT`, a node fell silent as it founded a group, and growth waited for it.
 - A new node that has kept no keys answers 401 while its login service is away.

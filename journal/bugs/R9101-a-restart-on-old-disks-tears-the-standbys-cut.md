@@ -1,6 +1,6 @@
 # R9101. A restart on old disks can tear the standby's cut
 
-**Fixed.** It takes a region of several store groups, which restarts on old disks and is then promoted. One group's shipping must have been behind since before those disks were copied.
+**Partly fixed.** It takes a region of several store groups, which restarts on old disks and is then promoted. One group's shipping must have been behind since before those disks were copied.
 
 **Found by** One of 700 fresh standby seeds.
 

@@ -1,6 +1,6 @@
 # T9001. Verdicts abroad stop while a region's standby and spare both lack disk
 
-**Fixed,** but for the wait that [any two absent holders](../standby-succession.md#what-it-costs) cause. It comes of guests' giving way, which no release has. Before that, the guests filled the disk and the holder's own replicas failed.
+**Partly fixed.** In [the fourth run](../where-time-goes.md#the-fourth-run) every verdict came. What is left is the wait that [any two absent holders](../standby-succession.md#what-it-costs) cause. It comes of guests' giving way, which no release has. Before that, the guests filled the disk and the holder's own replicas failed.
 
 **Showed** In [the second run at full size](../where-time-goes.md#the-second-run), frankfurt's standby in virginia had stopped taking data. At about 205 s its spare in oregon stopped too. Frankfurt's log then stayed unshipped for the 96 s that were left.
 From then on no region got verdicts of the lobby that frankfurt orders, and 11.1 million tentative updates had none in time. Nobody inquired with their receipts.
