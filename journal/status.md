@@ -4,9 +4,9 @@ What has been measured, missed and not run since `c06151e8`. [The known issues](
 
 ## Next
 
-1. What may be a loss or a wrong answer: [C9401](bugs/C9401-players-left-late-among-half-a-million.md) and [T9401](bugs/T9401-failures-that-were-not-mended.md), which are not traced; E8003 and R9101, which have [a fix left](replaced-tests.md#is-a-fix-left-to-try); and a `SeasonBoard`'s ranks after a partial restore.
+1. What may be a loss or a wrong answer: [B9401](bugs/B9401-a-restore-left-two-sleeping-tasks-half-done.md), which has a seed, [C9401](bugs/C9401-players-left-late-among-half-a-million.md) and [T9401](bugs/T9401-failures-that-were-not-mended.md), which are not traced; E8003 and R9101, which have [a fix left](replaced-tests.md#is-a-fix-left-to-try); and a `SeasonBoard`'s ranks after a partial restore.
 2. A standby's replicas begin on three nodes, and a full one now costs the region its standby. Then [M9401](bugs/M9401-a-pooled-update-gets-a-second-deadline.md), whose page has the fix, and [four checks that are looser](replaced-tests.md#checks-that-are-looser-than-they-were). That page also lists the lesser promises that are weaker.
-3. The scripts of known faults and 2,000 seeds of backups, on the last code. Attacks on what was [only read or not tried](#tried-by-others-than-their-authors).
+3. The scripts of restores' known faults, and the backup of a million actors, on the last code. Attacks on what was [only read or not tried](#tried-by-others-than-their-authors).
 4. [What stands in the way of the peak](where-time-goes.md#what-stands-in-the-way), and the lobby, which has not run on the last code.
 5. The runs and the parts of the studio's work that are under [Not run](#not-run), and the house.
 
@@ -74,6 +74,7 @@ On one machine, which was two to four times overloaded, unless said. Each page h
 | A killed node's 9,000 players | back in 19 s. Those who stayed were 38 and 56% on time, in void runs | 30 s; on time |
 | A bystander during a daily reset | 6.2 ms, against 3.5 | under twice |
 | A post with its rank, at a million players | 63 to 77% of the rate at a thousand | half |
+| Eight scripts of known faults of tasks and answers, and 2,000 fresh seeds of `backups`, after `37f8e4b5` | The scripts showed no loss or wrong answer. One seed failed: B9401 | all pass |
 | `./tern test` | On `37f8e4b5`, with little beside it: 6,385 passed and one failed, in 1,384 s. In that case of `HeapIT` a node ran out of memory. The likely race is narrowed, and not gone ([E221](bugs/E221-a-tasks-work-ended-node-after-node.md)) | 900 s |
 
 ## Tried by others than their authors

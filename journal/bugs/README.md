@@ -4,7 +4,7 @@ These are the bugs that were known in `675720e5` or `77c1a9ed`, and those that w
 Each page says how its bug showed, its cause, its fix and its test. [The known issues](../../README.md#known-issues) list those that are open,
 and [the waits and refusals](../cost-of-safety.md) say what the fixes cost.
 
-Of 729 bugs, 611 are fixed, 15 are stated limits, 76 are partly fixed and 27 are open.
+Of 730 bugs, 611 are fixed, 15 are stated limits, 76 are partly fixed and 28 are open.
 A bug counts as partly fixed if its page admits that any of it is left, other than a limit that the manual states. The list is not complete: each area that was read closely gave more.
 
 A test class in the last column has a case that is marked `@ExpectedToFail` with the bug's id. `./tern bugs ID` runs [a script](../../tests/bugs/README.md) on real processes.
@@ -828,6 +828,7 @@ These are suspicions from reading, or places where nobody has looked.
 | [M9401](M9401-a-pooled-update-gets-a-second-deadline.md) | A pooled update gets a second deadline. | **open** |
 | [T9401](T9401-failures-that-were-not-mended.md) | A seed that still fails, and four failures that were not traced. | **open** |
 | [C9401](C9401-players-left-late-among-half-a-million.md) | Among half a million sockets, players were still present 13 s after they had gone. | **open** |
+| [B9401](B9401-a-restore-left-two-sleeping-tasks-half-done.md) | After a whole restore, two sleeping tasks stayed half done. | **open** |
 
 ## Other names of the same bugs
 
