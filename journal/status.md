@@ -97,6 +97,7 @@ On one machine, which was two to four times overloaded, unless said. Each page h
 
 - The tests take too long, and have not run on two cores. The manual has 78,500 words, against 45,000, and nothing checks its links. Its tables of waits were not checked against the code. The audit's [move](audit-move.md) is incomplete, and the scripts in `tests/lint/old-files.txt` are still excused from the lint.
 - `OwnedActor`, `ActorEffects`, `OwnershipRecord`, `CallMessage`, `BatchOrderer`, `TaskRun` and `TaskLog` are not split.
+- `SimStore` and `LocalReplicas` have passed 550 lines too. The duplicates were not gone through: 26 pairs share identical lines, as in `CallMessage`, `StoreSettings` and `StoreConfig`. Nobody has read the whole change for what it made dead.
 - Bans that widen are replaced only in part: E11, E12, E13 and E32 stay open in part.
 - The memory budget is no proof. Followers' logs, peers' queues, promoted hosts and a link's large message lie outside it.
 
@@ -115,6 +116,8 @@ On one machine, which was two to four times overloaded, unless said. Each page h
 
 ## Unexplained, or rough
 
+- `HeapIT` and `SocketTest` each failed once in a whole run. A race in judging blocking work, and a crowded machine, are the likely causes. Neither is proved.
+- Several changes have no gain measured by themselves, among them two of the beats', the last two of failovers, and the window's floor for slow stores.
 - On a crowded machine, sound nodes are sometimes named slow for some seconds. That counts against "All is well", which some tests assert.
 - In one flood at 256 MiB, 6 of 187 accepted updates of shared actors were not read back within 25 s. One starved run of sockets left 5 tentative answers without a verdict.
 - A hot copy's tentative answer waits for its commit unless that takes 100 ms, so it is late wherever commits are.
