@@ -1,12 +1,16 @@
 // The entry point. README.md says how to use it.
 
+import { fork } from "node:child_process";
+import { once } from "node:events";
 import fs from "node:fs";
 import os from "node:os";
 import path from "node:path";
+import { fileURLToPath } from "node:url";
 import { judge } from "./judge/judge.mjs";
 import { OUTAGE_HEADINGS } from "./judge/outages.mjs";
 import { buildActors } from "./record/cluster.mjs";
 import { SCENARIOS } from "./record/scenarios.mjs";
+import { inParallel } from "./record/tools.mjs";
 import { recordScenario } from "./record/play.mjs";
 import { WIDER_SCENARIOS } from "./record/wider/scenarios.mjs";
 import { report } from "./report.mjs";
@@ -18,16 +22,18 @@ const USAGE = `Usage:
   ./tern promises [--out FOLDER] [SCENARIO...]   record and judge; the scenarios are ${NAMES.join(", ")}
   ./tern promises --judge FOLDER [SCENARIO...]   judge the records of an earlier run again
   ./tern promises --self-test                    see that the judge finds each flaw in a doctored record
-BASE_PORT (7101) is the first of 100 ports. LOAD (1) multiplies the rate of calls.
+--jobs N records so many scenarios side by side.
+BASE_PORT (7101) is the first of 100 ports for each job. LOAD (1) multiplies the rate of calls.
 Exits with 0 if all held, 1 if a promise is broken, and 2 if the check could not be made.`;
 
 const cleanUps = new Set();
 
 async function main(args) {
   const option = (name) => (args.includes(name) ? args.splice(args.indexOf(name), 2)[1] : undefined);
-  const [out, again] = [option("--out"), option("--judge")];
+  const [out, again, jobs = 1, order] = ["--out", "--judge", "--jobs", "--record"].map(option);
+  if (order) return recordHere(JSON.parse(order));
   if (args[0] === "--self-test") return selfTest(console.log) ? 0 : 2;
-  if (args.some((name) => !NAMES.includes(name))) throw new Error(USAGE);
+  if (args.some((name) => !NAMES.includes(name)) || !/^[1-9]\d*$/.test(jobs)) throw new Error(USAGE);
   if (!selfTest(() => {})) throw new Error("the judge fails its own test; see ./tern promises --self-test");
 
   const folder = path.resolve(again ?? out ?? fs.mkdtempSync(path.join(os.tmpdir(), "tern-promises-")));
@@ -37,9 +43,11 @@ async function main(args) {
   const settings = again ? null : await prepare(folder, names);
   const judged = new Map();
   const notMade = [];
-  for (const name of names) {
+  const freePorts = Array.from({ length: Number(jobs) }, (_, i) => Number(process.env.BASE_PORT ?? 7101) + 100 * i);
+  await inParallel(names, Number(jobs), async (name) => {
+    const basePort = freePorts.shift();
     try {
-      if (!again) await recordScenario(name, path.join(folder, name), settings);
+      if (!again) await recordApart({ ...settings, name, folder: path.join(folder, name), basePort });
       const events = fs.readFileSync(recordOf(name), "utf8").trim().split("\n").map((line) => JSON.parse(line));
       judged.set(name, judge(events));
       console.log(`${name}: ${judged.get(name).facts}`);
@@ -47,7 +55,8 @@ async function main(args) {
       notMade.push(name);
       console.log(`${name}: could not be checked: ${error.stack}`);
     }
-  }
+    freePorts.push(basePort);
+  });
 
   const { table, details, brokenIds } = report(judged);
   fs.writeFileSync(path.join(folder, "report.txt"), `${table}\n\n${details}\n`);
@@ -65,13 +74,28 @@ async function main(args) {
 async function prepare(folder, names) {
   console.log(`Records go to ${folder}`);
   return {
-    basePort: Number(process.env.BASE_PORT ?? 7101),
     scale: Number(process.env.LOAD ?? 1),
     build: await buildActors(path.join(folder, "first-build")),
     secondBuild: names.includes("upgrade") ? await buildActors(path.join(folder, "second-build"), { second: true }) : undefined,
     widerBuild: names.some((name) => name in WIDER_SCENARIOS) ? await buildActors(path.join(folder, "wider-build"), { wider: true }) : undefined,
-    cleanUps,
   };
+}
+
+/** Each scenario has a process of its own, so that neither another's load nor the judge stalls its recorder. */
+async function recordApart(order) {
+  if (leaving) throw new Error("the check was stopped");
+  const child = fork(fileURLToPath(import.meta.url), ["--record", JSON.stringify(order)]);
+  const exited = once(child, "exit");
+  const stop = () => child.kill() && exited;
+  cleanUps.add(stop);
+  const [code] = await exited;
+  cleanUps.delete(stop);
+  if (code !== 0) throw new Error("its recorder failed, or was stopped");
+}
+
+async function recordHere({ name, folder, ...settings }) {
+  await recordScenario(name, folder, { ...settings, cleanUps });
+  return 0;
 }
 
 let leaving = false;

@@ -260,4 +260,47 @@ const FEED_FLAWS = [
   ["R108", "the feed never catches up", (r) => (r.end.caughtUp = false)],
 ];
 
-export const WIDER_RECORDS = [[feedRecord, FEED_FLAWS], [numberedRecord, NUMBERED_FLAWS], [promotionRecord, PROMOTION_FLAWS], [clientsRecord, CLIENT_FLAWS], [ordealsRecord, ORDEAL_FLAWS], [backupRecord, BACKUP_FLAWS], [lossRecord, LOSS_FLAWS], [dutiesRecord, DUTY_FLAWS]];
+function tasksRecord() {
+  const followed = (line) => ({ event: "tasks", line, at: 5000, progress: [{ task: 1, times: [1, 1, 1] }] });
+  return {
+    task: at(100, "east", { type: "Errand", key: "e", method: "launch", args: [1, "l", "b", "far"], update: 1, status: "confirmed" }),
+    later: at(200, "east", append(board, 2, confirmed(2))),
+    R118: followed("R118"),
+    R119: followed("R119"),
+    lastBoard: last(board, [2, 1]),
+    finished,
+  };
+}
+
+const TASK_FLAWS = [
+  ["R118", "a task never wakes", (r) => (r.R118.progress[0].times = [1, 0, 0])],
+  ["R118", "the tasks' actors cannot be read", (r) => (r.R118.progress = null)],
+  ["R119", "a backup has a task's effect without its cause", (r) => (r.R119.progress[0].times = [0, 1, 1])],
+  ["R119", "a restored task repeats a step", (r) => (r.R119.progress[0].times = [1, 2, 1])],
+  ["R1.a", "a letter never starts its task", (r) => endsAs(r.lastBoard, [2])],
+];
+
+function crowdRecord() {
+  const tavern = { type: "Purse", key: "tavern" };
+  const turn = (what, atMs) => ({ what, id: 9, other: String(atMs) });
+  return {
+    growth: { event: "growth", from: 0, until: 150 },
+    pooled: at(100, "east", append(board, 1, { idempotencyKey: "tern#1.9f3c0a17b2d4e688.1.1.5b0e77c1a94d20f3.17", socket: 1, ...confirmed(1) })),
+    visit: { event: "visit", ...tavern, player: 9, node: "east-1", start: 1000, end: 9000, askedMs: 1000, shownMs: 1100, aliveMs: 8500, closedMs: 9000 },
+    lastBoard: last(board, [1]),
+    lastTavern: last(tavern, [turn("joined", 1050), turn("left", 18_000)], "diary"),
+    finished,
+  };
+}
+
+const CROWD_FLAWS = [
+  ["R120", "a call fails as shards move", (r) => set(r.pooled, failed("in_doubt"))],
+  ["R121", "a pooled update is applied twice", (r) => endsAs(r.lastBoard, [1, 1])],
+  ["R121", "one is applied, and rejected as lost", (r) => set(r.pooled, failed("rejected"), { lost: true })],
+  ["R122.a", "a watcher never joins", (r) => endsAs(r.lastTavern, [])],
+  ["R122.a", "he never leaves", (r) => r.lastTavern.result.pop()],
+  ["R122.b", "he leaves after 6 s", (r) => (r.lastTavern.result[1].other = "15000")],
+  ["R122.c", "he leaves after 13 s", (r) => (r.lastTavern.result[1].other = "22000")],
+];
+
+export const WIDER_RECORDS = [[tasksRecord, TASK_FLAWS], [crowdRecord, CROWD_FLAWS], [feedRecord, FEED_FLAWS], [numberedRecord, NUMBERED_FLAWS], [promotionRecord, PROMOTION_FLAWS], [clientsRecord, CLIENT_FLAWS], [ordealsRecord, ORDEAL_FLAWS], [backupRecord, BACKUP_FLAWS], [lossRecord, LOSS_FLAWS], [dutiesRecord, DUTY_FLAWS]];

@@ -183,13 +183,16 @@ export class Faults {
     return this.cluster.admit(name);
   }
 
-  /** The region's callers stay until it says that it has left. Only then are its nodes stopped. */
-  async leave(name, heirName) {
+  /** The region's callers stay until it says that it has left. Only then are its nodes stopped. `meanwhile` is done once the leave has begun. */
+  async leave(name, heirName, meanwhile = async () => {}) {
     const [region, heir] = [this.cluster.region(name), this.cluster.region(heirName)];
     const leaving = await this.begin("leave", { regions: [region.label], heir: heir.label }, () => {},
       () => this.cluster.tern("region", "leave", name, "--heir", heirName));
     let answer;
-    const done = await until(120, async () => (answer = await request(region.nodes[0], "POST", `/v1/admin/region/leave?heir=${heirName}`)).done, 0.2);
+    const hasLeft = async () => (answer = await request(region.nodes[0], "POST", `/v1/admin/region/leave?heir=${heirName}`)).done;
+    await hasLeft();
+    await meanwhile();
+    const done = await until(120, hasLeft, 0.2);
     if (!done) throw new Error(`${name} has not left after 120 s: ${JSON.stringify(answer)}`);
     this.cluster.retire(region, heir);
     await leaving.end();

@@ -35,7 +35,8 @@ export class NumberedCaller {
    * @param {object} region
    * @param {[SocketCaller, SocketCaller]} sockets
    */
-  constructor(updates, region, sockets) {
+  constructor(updates, region, sockets, { pooled = false } = {}) {
+    this.pooled = pooled;
     this.updates = updates;
     this.region = region;
     this.sockets = sockets;
@@ -48,7 +49,7 @@ export class NumberedCaller {
     const stream = this.#stream;
     const { key, end } = stream.take(socket.regionId, `${call.type}/${call.key}`);
     const update = this.updates.create(this.region, call, { keyed: false });
-    update.call.idempotencyKey = key;
+    update.call.idempotencyKey = this.pooled ? `${key}.${socket.pool}.${Math.floor(Date.now() / 1000)}` : key;
     /** @type {Answer[]} */
     const answers = [];
     const heard = (/** @type {string[]} */ ...statuses) => answers.some((it) => statuses.includes(it.status));

@@ -26,6 +26,15 @@ export const inside = async (fault, work) => {
   await begun.end();
 };
 
+/** @type {(stage: Stage, region: string) => string[]} */
+export const nodesOf = ({ cluster }, region) => cluster.region(region).nodes.map((/** @type {{ name: string }} */ node) => node.name);
+
+/** A command that a crash has interrupted is to be repeated, say the documents. */
+export function changeNodes(/** @type {Stage} */ { cluster }, /** @type {string} */ region, /** @type {string[]} */ ...words) {
+  const change = () => cluster.tern("region", ...words);
+  return change().catch(change).then(() => cluster.follow(cluster.region(region)));
+}
+
 /**
  * Kills a node, harms its data folder, and gives the fault, whose end starts it.
  * @type {(stage: Stage, node: string, harm: (folder: string) => void) => Promise<Fault>}

@@ -3,17 +3,21 @@
 import fs from "node:fs";
 import path from "node:path";
 import { Caller } from "../caller.mjs";
+import { followTasks } from "../tasks.mjs";
 import { anyOf, inParallel, until, wait } from "../tools.mjs";
 import { decided, keepDoing, range } from "./ordeals.mjs";
 
 /** Runs an operator's command, and records how it ended. `sound` says whether it was given what it needs. */
-async function operate({ recorder }, command, sound, run) {
+export async function operate({ recorder }, command, sound, run) {
   const from = recorder.now();
   const [succeeded, output] = await run().then((text) => [true, text], (error) => [false, error.message]);
   recorder.write({ event: "operation", command, sound, succeeded, from, until: recorder.now(), output: output.trim().slice(-400) });
 }
 
-const backupIn = ({ folder }, name) => path.join(folder, "backups", name);
+export const backupIn = ({ folder }, name) => path.join(folder, "backups", name);
+
+/** What it records is judged apart from what the old cluster said. */
+export const restoredCaller = ({ recorder }) => new Caller({ now: () => recorder.now(), write: (event) => recorder.write({ ...event, event: "restored-call" }) });
 
 /** Keyed updates of new actors, which the region then owns. */
 const keyedUpdates = ({ ordeals }, region, types) => Promise.all(range(12).map((i) => ordeals.insist(region, types[i % types.length], `kept-${region.name}-${i % 4}`)));
@@ -31,13 +35,13 @@ export const backup = {
   },
 
   async afterwards(stage) {
-    const { recorder, load, updates, newCluster, readBack } = stage;
+    const { load, updates, newCluster, readBack } = stage;
     const [sound, damaged] = [backupIn(stage, "sound"), backupIn(stage, "damaged")];
     fs.cpSync(sound, damaged, { recursive: true });
     damageLargestFile(damaged);
     await operate(stage, "restore from a damaged backup", false, () => newCluster("--restore", damaged));
     const cluster = await newCluster("--restore", sound);
-    const caller = new Caller({ now: () => recorder.now(), write: (event) => recorder.write({ ...event, event: "restored-call" }) });
+    const caller = restoredCaller(stage);
     const insist = (call) => until(10, async () => decided(await caller.call(anyOf(cluster.nodes), call)));
     await inParallel(stage.repeats, 4, ({ call }) => insist(call));
     await inParallel(range(16), 4, (i) => {
@@ -45,6 +49,7 @@ export const backup = {
       return insist(updates.create(null, { ...sender, method: "send", args: (number) => [number, `purse-${i % 3}`, false] }, { keyed: true }).call);
     });
     await readBack(cluster, caller);
+    await followTasks({ ...stage, cluster }, "R119");
   },
 };
 
