@@ -1,6 +1,7 @@
 // Checks backups and restores, which alone may take confirmed updates back.
 
-import { actorOf, groupBy, History, quote } from "./history.mjs";
+import { NOT_APPLIED } from "./answers.mjs";
+import { actorOf, groupBy, History, isDecided, isMulti, quote } from "./history.mjs";
 import { checkLetters } from "./letters.mjs";
 import { Tally } from "./tally.mjs";
 
@@ -27,11 +28,23 @@ function checkHeld(history, later, tally, backup) {
   }
 }
 
+/** Only a task, or an update of a multi-instance actor, that was under way during the backup may take another place in the new cluster. */
+function goesOn(history, update, actor, backup) {
+  if (!update || !history.targetsOf(update).includes(actor) || update.sent > backup.until) return false;
+  const { call, answers } = update;
+  const ended = call.method !== "launch" && answers.some((it) => isDecided(it) && it.end < backup.from);
+  const taken = answers.some((it) => it.event === "call" && it.start < backup.until && !NOT_APPLIED.has(it.status));
+  return (call.type === "Errand" || isMulti(call)) && taken && !ended;
+}
+
 function checkNewCluster(history, restored, tally, backup) {
   checkHeld(history, restored, tally, backup);
-  for (const [actor, { entries, digests }] of restored.orders) {
+  for (const [actor, { entries }] of restored.orders) {
     const old = history.orders.get(actor);
-    if (old) tally.check("R73", old.digests[entries.length] === digests.at(-1), () => ["a state that never was", `${actor} has ${entries.length} entries that are no prefix of its old list`]);
+    if (!old) continue;
+    const parting = entries.findIndex((entry, i) => entry !== old.entries[i]);
+    const stray = entries.find((entry, i) => parting >= 0 && i >= parting && (entries.indexOf(entry) < i || !goesOn(history, history.updates.get(entry), actor, backup)));
+    tally.check("R73", stray === undefined, () => ["a state that never was", `${actor} leaves its old list after ${parting} entries, and has update ${stray} behind them`]);
   }
   for (const update of restored.updates.values()) {
     const first = history.updates.get(update.number)?.confirmed;

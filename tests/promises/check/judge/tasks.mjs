@@ -8,7 +8,7 @@ export function checkTasksEnd(history, tally) {
     if (!progress) tally.check(line, false, () => `the tasks' actors cannot be read by ${seconds(at)}`);
     for (const { task, times } of progress ?? []) {
       if (times.every((/** @type {number} */ count) => count === 0)) continue;
-      const { call, answers } = history.updates.get(task);
+      const { call, answers } = history.updates.get(task) ?? {};
       tally.check(line, times.every((/** @type {number} */ count) => count === 1), () =>
         [call.method, `${quote(answers.at(-1))}, and by ${seconds(at)} its updates were applied ${times.join(", ")} times`]);
     }

@@ -29,11 +29,10 @@ async function progressOf({ cluster, updates }) {
 }
 
 /**
- * Waits until no task is half done, and records how far each has come, for that `line` to judge.
- * @type {(stage: Stage, line: string) => Promise<void>}
+ * Waits until no task is half done, and gives how far each has come.
+ * @type {typeof progressOf}
  */
-export async function followTasks(stage, line) {
-  const { recorder } = stage;
+export async function awaitTasks(stage) {
   /** @type {Awaited<ReturnType<typeof progressOf>>} */
   let last = null;
   await until(ENDS_WITHIN_S, async () => {
@@ -41,5 +40,14 @@ export async function followTasks(stage, line) {
     last = progress ?? last;
     return progress?.every(({ times }) => new Set(times).size === 1);
   }, 1);
-  recorder.write({ event: "tasks", line, at: recorder.now(), progress: last });
+  return last;
+}
+
+/**
+ * Records that, for `line` to judge.
+ * @type {(stage: Stage, line: string) => Promise<void>}
+ */
+export async function followTasks(stage, line) {
+  const progress = await awaitTasks(stage);
+  stage.recorder.write({ event: "tasks", line, at: stage.recorder.now(), progress });
 }
