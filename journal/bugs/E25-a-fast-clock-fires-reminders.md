@@ -1,7 +1,7 @@
 # E25. A clock that is ahead for a minute fires reminders days early
 
 **Showed** A host's wall clock was 8 days ahead for a minute. A reminder with 7 days to go fired, and that was confirmed. And one of 2.5 s, set while a clock was an hour ahead,
-was an hour late once that was put back, which broke R45 in [the check of the promises](../../tests/promises/RESULTS.md).
+was an hour late once that was put back, which broke R45 in [the check of the promises](../promise-runs.md).
 
 **Cause** Reminders were set and fired by the bare wall clock.
 

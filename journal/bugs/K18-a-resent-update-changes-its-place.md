@@ -3,7 +3,7 @@
 **Fixed,** but for the one case in which [no server can do better](#what-no-server-can-do). That is a stated limit.
 
 **Showed** A keyed update is answered as tentative, and is lost with its host. Another update is then made. The first is sent again under its key, and is
-confirmed after the second (promise 3). It was seen with real nodes once, in [run 6 of the check of the promises](../../tests/promises/RESULTS.md#run-6-588ff4e5), where one node was killed while the store was stalled. It broke R3.c, R6.a and R9.
+confirmed after the second (promise 3). It was seen with real nodes once, in [run 6 of the check of the promises](../promise-runs.md#run-6-588ff4e5), where one node was killed while the store was stalled. It broke R3.c, R6.a and R9.
 
 **Cause** Separate HTTP requests belong to no stream, and the lost update left no trace. So its repeat looks new. See [the earlier
 decision](../resent-updates.md).

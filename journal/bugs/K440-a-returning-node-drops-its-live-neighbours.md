@@ -1,6 +1,6 @@
 # K440. A node that returns from isolation drops its live neighbours, and tentative updates are lost
 
-**Showed** In [run 13](../../tests/promises/RESULTS.md#run-13-d9c84e94), `pauses` broke R5.d: 11 tentative updates were rejected as lost, though no node had died.
+**Showed** In [run 13](../promise-runs.md#run-13-d9c84e94), `pauses` broke R5.d: 11 tentative updates were rejected as lost, though no node had died.
 All were taken as the isolation of `oregon-3` ended, and ten were answered within 15 ms of each other. Each verdict was true.
 The log shows `oregon-3` becoming the coordinator as it came back. 99 ms later its first assignment dropped all four hosts of the two other nodes, which were serving.
 

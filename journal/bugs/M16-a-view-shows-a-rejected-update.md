@@ -1,7 +1,7 @@
 # M16. A view showed an update as tentative whose caller had been told its verdict
 
 **Showed** At 20,000 updates a second and with no fault, a player heard *rejected*, and at once read a view that had his update (promise 3).
-[The check of the promises](../../tests/promises/RESULTS.md) saw the same of a confirmation: the view had the update in the place that it did not get.
+[The check of the promises](../promise-runs.md) saw the same of a confirmation: the view had the update in the place that it did not get.
 
 **Cause** With over 128 updates open, the old view serves until a rebase has replaced it. Verdicts did not wait for that.
 

@@ -1,6 +1,6 @@
 # M40. A copy that had been cut off called itself current on hearing that its sequencer had moved
 
-**Showed** The `regions` scenario of [the check of the promises](../../tests/promises/RESULTS.md) broke R36 in 5 of 189 views. A region left while it was cut off. For 0.2 s after
+**Showed** The `regions` scenario of [the check of the promises](../promise-runs.md) broke R36 in 5 of 189 views. A region left while it was cut off. For 0.2 s after
 healing, another showed views that were 6 s old, with no `staleMs`.
 
 **Cause** A copy is in doubt after an outage of the link to its sequencer's region. Once it heard of the move, it judged by the link to the heir, which had never been down.

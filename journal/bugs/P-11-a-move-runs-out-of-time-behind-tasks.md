@@ -2,7 +2,7 @@
 
 Fixed in part. A task that a move cuts short can still be answered *in doubt*. It then ends by itself.
 
-**Showed** In [the second run of the check of the promises](../../tests/promises/RESULTS.md#run-2-675720e5), one call of 10,782 failed in the rolling upgrade (R60):
+**Showed** In [the second run of the check of the promises](../promise-runs.md#run-2-675720e5), one call of 10,782 failed in the rolling upgrade (R60):
 a task with `move=here` was refused after 1.40 s. Two more such calls were `in_doubt` after 1.5 s, with no fault in force. Their actors' other tasks
 were confirmed meanwhile. No answer was wrong or later than 2 s. A node was stopping during the first, and its part in that one was not traced.
 
@@ -17,7 +17,7 @@ But `ActorLocator` asks again only every 600 ms, so the handover starts after 1.
 
 **Attacked** By reading. A task that the move cuts short can be retried.
 
-**Seen again** in runs 6 and 7 of [the check](../../tests/promises/RESULTS.md), at last with no fault in force. Its record showed a second cause. A request that was put off was dropped, and the delay began afresh
+**Seen again** in runs 6 and 7 of [the check](../promise-runs.md), at last with no fault in force. Its record showed a second cause. A request that was put off was dropped, and the delay began afresh
 whenever the actor had been idle for a moment. So tasks that came with gaps put off one request after the other, and nobody moved the actor in a gap.
 A simulation of restarts showed a third: a handover that met a stopping node was repeated only after 800 ms.
 

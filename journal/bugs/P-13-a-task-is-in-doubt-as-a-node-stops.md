@@ -2,7 +2,7 @@
 
 Fixed in part. A task that needs most of its time can still be answered *in doubt*. It then [ends by itself](../unfinished-tasks.md), as `StoppingHostTest#andEachEndsAllTheSameThoughNobodyRetriesIt` holds.
 
-**Showed** In [run 6 of the check of the promises](../../tests/promises/RESULTS.md#run-6-588ff4e5), a task of `errand-1` was sent to `oregon-3`, which was ready. After 1.50 s it was `in_doubt`:
+**Showed** In [run 6 of the check of the promises](../promise-runs.md#run-6-588ff4e5), a task of `errand-1` was sent to `oregon-3`, which was ready. After 1.50 s it was `in_doubt`:
 "the store or the actor's region did not answer in time". `frankfurt-2` had turned unready, on SIGTERM, 0.14 s after the call was sent. In a rolling upgrade, calls should wait and not fail (R60).
 
 **Cause** The record does not show what that call waited for, but the same tasks beside stopping nodes give the same answer in the simulator. A node that lets a shard go drops the updates that copies have sent to its sequencers.

@@ -1,6 +1,6 @@
 # P-14. As a store stalls, a tentative read of a seldom used actor was refused
 
-**Showed** In [run 6 of the check of the promises](../../tests/promises/RESULTS.md#run-6-588ff4e5), a tentative read of `cold-15` was sent to `oregon-2` 0.3 s after Oregon's store had stalled, with all links well.
+**Showed** In [run 6 of the check of the promises](../promise-runs.md#run-6-588ff4e5), a tentative read of `cold-15` was sent to `oregon-2` 0.3 s after Oregon's store had stalled, with all links well.
 After 1.40 s it was refused: "the store or the actor's region did not answer in time". That breaks promise 5 (R5.b). The other 800 such calls were served.
 
 **Cause** Two waits added up. A cold copy holds its calls for up to 0.9 s for its sequencer. An update's answer, and the views that show it, then wait up to a second for the journal.

@@ -1,6 +1,6 @@
 # P-16. The check's hostile player spoke an old wire format
 
-**Showed** In [run 8](../../tests/promises/RESULTS.md#run-8-a0eee35b), `players` broke R85: the nodes refused the hostile player's greeting. So his attacks on the wire were never made.
+**Showed** In [run 8](../promise-runs.md#run-8-a0eee35b), `players` broke R85: the nodes refused the hostile player's greeting. So his attacks on the wire were never made.
 
 **Found by** The tester who ran the check of the promises.
 

@@ -2,7 +2,7 @@
 
 **Partly fixed.** It needs no fault. The task is answered *in doubt*, and a retry with its key gets its outcome.
 
-**Found by** The scenario `upgrade` in [run 16 of the check of the promises](../../tests/promises/RESULTS.md), the first with standbys on by default.
+**Found by** The scenario `upgrade` in [run 16 of the check of the promises](../promise-runs.md), the first with standbys on by default.
 
 **Showed** 36 of 30,574 calls were in doubt in a rolling upgrade, in which none should fail (R60). `77c1a9ed` had no standbys by default, and held that line.
 

@@ -2,7 +2,7 @@
 
 **Fixed,** as far as the scenario `large` shows on 32 cores. It was not run again on seven, where it was found.
 
-**Found by** [Run 17 of the check of the promises](../../tests/promises/RESULTS.md).
+**Found by** [Run 17 of the check of the promises](../promise-runs.md).
 
 **Showed** In the scenario `large`, 825 of 15,917 views were over 3 s behind (R4), and 125 verdicts were late (R9), one by 26 s. Calls failed too (R6.b, R38). `77c1a9ed` had passed.
 It begins when a cut heals, and 40 MB of updates to 40 actors reach their sequencers. In some later runs a copy also [understated how stale it was](P-20-staleness-jumps-forward-after-a-dropped-push.md).

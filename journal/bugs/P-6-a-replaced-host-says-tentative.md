@@ -1,7 +1,7 @@
 # P-6. A replaced host said `tentative` of a receipt whose verdict its region had given
 
 **Showed** One node said that a receipt is `confirmed`. 1.7 s later an isolated node of that region said `tentative`, though it refused views by then. That was 2
-of 5,010 inquiries, in one of [two runs](../../tests/promises/RESULTS.md).
+of 5,010 inquiries, in one of [two runs](../promise-runs.md).
 
 **Cause** It is not that of [M19](M19-a-receipt-goes-back-to-tentative.md). `Inquiries` gave that answer at once, and did not ask whether its epoch is contested.
 

@@ -1,6 +1,6 @@
 # Results of the check of the promises
 
-Each whole run of [the check](check/README.md), oldest first. To add one, give it a row here and a section at the end: its commit, its table,
+Each whole run of [the check](../tests/promises/check/README.md), oldest first. To add one, give it a row here and a section at the end: its commit, its table,
 what else the machine was doing, and the bug behind each broken line. Record the worse runs too.
 
 | run | commit | answers | faults | broken lines |
@@ -21,7 +21,7 @@ what else the machine was doing, and the bug behind each broken line. Record the
 | [14](#run-14-25177b55), all 29 scenarios | `25177b55` | 922,751 | 119 | R5.a, R5.d |
 | [18](#run-18-ebe7ffed), all 30 scenarios | `ebe7ffed` | 1,123,408 | 180 | R38, R60 |
 
-U1, M8 and the like are in [the list of bugs](../../journal/bugs/README.md). The check's own findings are these:
+U1, M8 and the like are in [the list of bugs](bugs/README.md). The check's own findings are these:
 
 | finding | what happens | bug |
 | --- | --- | --- |
@@ -36,12 +36,12 @@ U1, M8 and the like are in [the list of bugs](../../journal/bugs/README.md). The
 | P-9 | A leaving region refuses tentative updates. | M12 |
 | P-10 | Updates that were answered are thrown away as "lost", though the region's store is well. | M15 |
 | P-11 | A task that asks for a move runs out of time if its actor is running other tasks. | P-11 |
-| P-12 | In a cut-off region, a few large copies have a small one's updates refused. | [P-12](../../journal/bugs/P-12-large-copies-keep-a-small-one-out.md) |
-| P-13 | In a rolling upgrade, a task that asks for no move can be in doubt as a node stops. | [P-13](../../journal/bugs/P-13-a-task-is-in-doubt-as-a-node-stops.md) |
-| P-14 | As a region's store stalls, a tentative read of a seldom used actor can be refused. | [P-14](../../journal/bugs/P-14-a-read-is-refused-as-a-store-stalls.md) |
-| P-15 | An HTTP client that shuts down its sending side loses its large responses. | [P-15](../../journal/bugs/P-15-a-half-closed-client-loses-responses.md) |
-| P-16 | The check's hostile player speaks a wire format that the nodes no longer do, so his attacks are not made. | [P-16](../../journal/bugs/P-16-the-hostile-player-spoke-an-old-format.md), in the check and not in Tern |
-| P-670 | A numbered key that is in doubt as its region leaves is never settled. | [P-670](../../journal/bugs/P-670-a-numbered-key-stays-in-doubt-after-a-leave.md) |
+| P-12 | In a cut-off region, a few large copies have a small one's updates refused. | [P-12](bugs/P-12-large-copies-keep-a-small-one-out.md) |
+| P-13 | In a rolling upgrade, a task that asks for no move can be in doubt as a node stops. | [P-13](bugs/P-13-a-task-is-in-doubt-as-a-node-stops.md) |
+| P-14 | As a region's store stalls, a tentative read of a seldom used actor can be refused. | [P-14](bugs/P-14-a-read-is-refused-as-a-store-stalls.md) |
+| P-15 | An HTTP client that shuts down its sending side loses its large responses. | [P-15](bugs/P-15-a-half-closed-client-loses-responses.md) |
+| P-16 | The check's hostile player speaks a wire format that the nodes no longer do, so his attacks are not made. | [P-16](bugs/P-16-the-hostile-player-spoke-an-old-format.md), in the check and not in Tern |
+| P-670 | A numbered key that is in doubt as its region leaves is never settled. | [P-670](bugs/P-670-a-numbered-key-stays-in-doubt-after-a-leave.md) |
 
 ## Run 1: `675720e5`
 
@@ -110,7 +110,7 @@ One run of each scenario: 492,056 answers and 73 faults, in 14 minutes. `restart
 
 Not exercised: R25, R26, R27, R28, R29, R32, R38, R40, R41, R47, R48, R49, R50, R51, R55, R56, R57, R59, R63, R64, R65, R66, R67, R68, R70, R72, R73, R74, R75, R76, R77, R78, R79, R80, R81, R82, R83, R84, R86.
 
-Excused, by [the allowances](check/README.md#allowances): 145 updates were lost with a host that died while its store was stalled (R5.d), 33 views went back after a stall
+Excused, by [the allowances](../tests/promises/check/README.md#allowances): 145 updates were lost with a host that died while its store was stalled (R5.d), 33 views went back after a stall
 and said that they were stale (R33), and 9 tasks stayed in doubt because their actor had moved (R14).
 
 **One known bug was not seen:** a replaced host's view that lacks what its successor has accepted (R3.c). 15 pauses and 6 isolations did not show it.
@@ -206,7 +206,7 @@ and 5 tasks stayed in doubt because their actor had moved (R14).
 - **R5.d.** All 47 updates came over a WebSocket with no key. 41 were lost in an isolation, five in a kill, and one in a pause.
 - **R36.** The examples are of the three cases of P-5: just after a cut heals, after a region's restart, and after a failover inside a cut. Those of `store` include P-4's views.
 - **R60.** A task with `move=here` was refused after 1.40 s, while its actor was running other tasks. It was not applied. Two more such calls were `in_doubt` after 1.5 s
-  with no fault in force, in `calm` and `pauses`; R6.b allows so few. This is [P-11](../../journal/bugs/P-11-a-move-runs-out-of-time-behind-tasks.md).
+  with no fault in force, in `calm` and `pauses`; R6.b allows so few. This is [P-11](bugs/P-11-a-move-runs-out-of-time-behind-tasks.md).
 
 The check had 10 of 32 cores to itself. Compiles and single unit tests ran on 20 of the others, at a low priority. The recorder never stalled.
 
@@ -226,7 +226,7 @@ The check had 10 of 32 cores to itself. Compiles and single unit tests ran on 20
 ## Run 3: `20f2f3b0`
 
 The first run after the fixes. Each scenario ran once: 548,666 answers and 73 faults, in 16 minutes.
-**No confirmed update was lost, reordered or forked, and no linearizable read was stale. R17, R18, R19, R33 and R36 now hold. No open bug explained R45 or R60.** They are now on the pages of [E25](../../journal/bugs/E25-a-fast-clock-fires-reminders.md) and [P-11](../../journal/bugs/P-11-a-move-runs-out-of-time-behind-tasks.md).
+**No confirmed update was lost, reordered or forked, and no linearizable read was stale. R17, R18, R19, R33 and R36 now hold. No open bug explained R45 or R60.** They are now on the pages of [E25](bugs/E25-a-fast-clock-fires-reminders.md) and [P-11](bugs/P-11-a-move-runs-out-of-time-behind-tasks.md).
 
 | line | promise | result |
 | --- | --- | --- |
@@ -479,7 +479,7 @@ Other work shared its 8 cores and kept them saturated, so it says little about t
 
 Excused: 15 keys that a client repeated after a doubt were rejected as overtaken (R5.d).
 
-- **R5.a and R38 in `large`.** 51 small updates of the steady load were refused, since large copies had filled their host's budget. That is [P-12](../../journal/bugs/P-12-large-copies-keep-a-small-one-out.md).
+- **R5.a and R38 in `large`.** 51 small updates of the steady load were refused, since large copies had filled their host's budget. That is [P-12](bugs/P-12-large-copies-keep-a-small-one-out.md).
 - **R2.c, R22, R5.a and R75 in `runaway`.** A run's limit counts CPU time. With the cores 99% busy, the 0.4 s of one spin took 2.1 s, and its loop's other calls were late or refused meanwhile.
   It is filed with L9, which covers overloaded machines. Every bad run was undone. Only one of the three spins of the backlog was sent in time.
 
@@ -581,10 +581,10 @@ Not exercised: R25, R26, R28, R29, R40, R41, R47, R48, R49, R50, R51, R55, R59, 
 Excused: 201 updates were lost with a host that died while its store was stalled, and 14 keys that a client repeated may have been overtaken (R5.d). 107 views went back after a stall and said that they were stale (R33).
 
 - **R3.c, R6.a and R9** are all of one update, 5707 of `shared-0`, sent over HTTP with a key. It was answered as tentative while Virginia's store was stalled, and `virginia-2` was then killed inside a cut.
-  Eight views lacked it. Its one inquiry in that time reached no node. It was sent again at 40.56 s, and confirmed as version 650, behind an update that had been confirmed as 648 at 40.36 s. That is [K18](../../journal/bugs/K18-a-resent-update-changes-its-place.md).
-- **R5.a and R38.** Small calls were refused for want of memory at all three nodes of the cut-off region, as in run 5. So the fix of [P-12](../../journal/bugs/P-12-large-copies-keep-a-small-one-out.md) does not mend the case that showed it.
-- **R5.b.** One read was refused after 1.40 s, as the stall began. Its actor had been used, so what is left of M11 does not explain it. It is [P-14](../../journal/bugs/P-14-a-read-is-refused-as-a-store-stalls.md).
-- **R60.** Three tasks failed after 1.4 to 1.5 s, and each retry was confirmed. Two asked for a move while their actor ran other tasks and a node restarted, which is P-11. The third asked for none, and is [P-13](../../journal/bugs/P-13-a-task-is-in-doubt-as-a-node-stops.md).
+  Eight views lacked it. Its one inquiry in that time reached no node. It was sent again at 40.56 s, and confirmed as version 650, behind an update that had been confirmed as 648 at 40.36 s. That is [K18](bugs/K18-a-resent-update-changes-its-place.md).
+- **R5.a and R38.** Small calls were refused for want of memory at all three nodes of the cut-off region, as in run 5. So the fix of [P-12](bugs/P-12-large-copies-keep-a-small-one-out.md) does not mend the case that showed it.
+- **R5.b.** One read was refused after 1.40 s, as the stall began. Its actor had been used, so what is left of M11 does not explain it. It is [P-14](bugs/P-14-a-read-is-refused-as-a-store-stalls.md).
+- **R60.** Three tasks failed after 1.4 to 1.5 s, and each retry was confirmed. Two asked for a move while their actor ran other tasks and a node restarted, which is P-11. The third asked for none, and is [P-13](bugs/P-13-a-task-is-in-doubt-as-a-node-stops.md).
 - **R2.c and R22.** All 151 late answers came from two of the three restarted nodes that shared one core, and the slowest took 3.2 s. Run 4 had 1,052.
 - **R37.** The refusals fell in the last seconds of the two leaves.
 - R3.b, R5.d, R24, R45 and R75, which broke in run 4 or 5, held.
@@ -696,13 +696,13 @@ Not exercised: R25, R26, R28, R29, R40, R41, R47, R48, R49, R50, R51, R55, R59, 
 
 Excused: 134 updates were lost with a host that died while its store was stalled, and 20 keys that a client repeated may have been overtaken (R5.d). 84 views went back after a stall and said that they were stale (R33).
 
-- **R2.c and R22.** All 40 late answers came from `oregon-3`, one of the three restarted nodes that shared a core, and were of calls sent within 0.2 s. 35 were refusals within 2.1 s, and five were `in_doubt`, the slowest after 2.5 s. That is [L9](../../journal/bugs/L9-late-answers-at-a-restart-and-in-a-flood.md).
+- **R2.c and R22.** All 40 late answers came from `oregon-3`, one of the three restarted nodes that shared a core, and were of calls sent within 0.2 s. 35 were refusals within 2.1 s, and five were `in_doubt`, the slowest after 2.5 s. That is [L9](bugs/L9-late-answers-at-a-restart-and-in-a-flood.md).
 - **R5.a and R38.** Small calls were refused for want of memory from 0.4 s into the cut until about 6 s after it had healed. Most were of two busy boards, but tentative reads of seldom used actors were refused too.
-  One small update was refused so in another region, before any fault. That is [P-12](../../journal/bugs/P-12-large-copies-keep-a-small-one-out.md).
-- **R37.** Frankfurt refused for 1.8 s near the end of a leave of 7.3 s, and Singapore for 3.1 s of a leave of 4.4 s. That is [M12](../../journal/bugs/M12-a-leaving-region-refuses-updates.md).
-- **R28** has no scenario, and the list marks it as weakened. A test found that a client which shuts down its sending side still loses responses. That had no page, and is now [P-15](../../journal/bugs/P-15-a-half-closed-client-loses-responses.md).
+  One small update was refused so in another region, before any fault. That is [P-12](bugs/P-12-large-copies-keep-a-small-one-out.md).
+- **R37.** Frankfurt refused for 1.8 s near the end of a leave of 7.3 s, and Singapore for 3.1 s of a leave of 4.4 s. That is [M12](bugs/M12-a-leaving-region-refuses-updates.md).
+- **R28** has no scenario, and the list marks it as weakened. A test found that a client which shuts down its sending side still loses responses. That had no page, and is now [P-15](bugs/P-15-a-half-closed-client-loses-responses.md).
 - R3.c, R5.b, R6.a, R9 and R60, which broke in run 6, held. Nothing had been mended since: K18, P-13 and P-14 did not show this time.
-- [P-11](../../journal/bugs/P-11-a-move-runs-out-of-time-behind-tasks.md) showed, but broke no line. Six tasks that asked for a move were refused or in doubt after 1.4 to 1.5 s, each over 3 s after any fault had ended: three in `restarts`, and one each in `store`, `upgrade` and `clients`.
+- [P-11](bugs/P-11-a-move-runs-out-of-time-behind-tasks.md) showed, but broke no line. Six tasks that asked for a move were refused or in doubt after 1.4 to 1.5 s, each over 3 s after any fault had ended: three in `restarts`, and one each in `store`, `upgrade` and `clients`.
 
 Three lanes ran side by side on 10, 9 and 9 of 32 cores. Compiles and single unit tests ran on the other four. The recorder stalled for 0.6 s in `backup`, and 0.1 s in `power` and `players`.
 
@@ -810,9 +810,9 @@ Not exercised: R25, R26, R28, R29, R40, R41, R47, R48, R49, R50, R51, R55, R59, 
 
 Excused: 165 updates were lost with a host that died while its store was stalled, and 16 keys that a client repeated may have been overtaken (R5.d). 97 views went back after a stall and said that they were stale (R33).
 
-- **R85 and R83.** `641a37f2` raised the wire format to 5, but [the check's hostile player](check/record/wider/wire.mjs) still offered 3 to 4, and the nodes rightly refused him. That is P-16.
+- **R85 and R83.** `641a37f2` raised the wire format to 5, but [the check's hostile player](../tests/promises/check/record/wider/wire.mjs) still offered 3 to 4, and the nodes rightly refused him. That is P-16.
   So no `Track` and no large watch was sent, and this run says nothing of X1, X7, X8 or X13. The rest of `players` ran. It was not run again.
-- **R2.c, R22 and R37** held, but [L9](../../journal/bugs/L9-late-answers-at-a-restart-and-in-a-flood.md) and [M12](../../journal/bugs/M12-a-leaving-region-refuses-updates.md) are only partly fixed, so another run may break them. The slowest call in `restarts` took 1.8 s.
+- **R2.c, R22 and R37** held, but [L9](bugs/L9-late-answers-at-a-restart-and-in-a-flood.md) and [M12](bugs/M12-a-leaving-region-refuses-updates.md) are only partly fixed, so another run may break them. The slowest call in `restarts` took 1.8 s.
 - **R38 and R6.b** held within their allowances. For 4 s after the cut in `large` had healed, 290 of 1,522 calls were refused or in doubt, and updates of Virginia's own actors took up to 1.5 s, against about 10 ms before.
   Virginia was taking in the backlog of large updates. The cores were about 90% busy, its loops lagged by up to 0.3 s, and it replaced connections between its own nodes as silent. The cause was not traced further.
 - **R4.** 41 reads were late, and under 0.1% in any scenario.
@@ -943,7 +943,7 @@ Not exercised: R25, R26, R28, R29, R40, R41, R47, R48, R49, R50, R51, R55, R59, 
 Excused: 153 updates were lost with a host that died while its store was stalled, and 23 keys that a client repeated may have been overtaken (R5.d). 78 views went back after a stall and said that they were stale (R33).
 
 - **R4, R6.b and R38** held within their allowances. 19 reads were late, and at most 0.05% in any scenario. In `large`, 5 of 4,951 bystanders' calls were not served, and 1 of 10,957 calls after the faults.
-- **R2.c, R22 and R37** held, but [L9](../../journal/bugs/L9-late-answers-at-a-restart-and-in-a-flood.md) and [M12](../../journal/bugs/M12-a-leaving-region-refuses-updates.md) are only partly fixed, so another run may break them.
+- **R2.c, R22 and R37** held, but [L9](bugs/L9-late-answers-at-a-restart-and-in-a-flood.md) and [M12](bugs/M12-a-leaving-region-refuses-updates.md) are only partly fixed, so another run may break them.
 
 Three lanes ran side by side, each on 8 of 32 cores. Other work was reading, and compiles and single unit tests at a low priority on other cores.
 The recorder stalled for 2.3 s in `restarts`, 2.0 s in `pauses`, and at most 0.7 s in any other. That time is taken off the calls that were open then. With it, the slowest call in `restarts` took 1.9 s.
@@ -1309,7 +1309,7 @@ The check has changed since run 12:
 
 Not exercised: R25, R26, R28, R29, R40, R41, R47, R48, R49, R50, R51, R55, R59, R63, R64, R65, R66, R67, R68, R70, R72, R78, R79, R84, R86, R93, R94, R95, R96, R97.
 
-- **R5.d**, in `pauses`: a node came back from isolation, became the coordinator, and dropped both of its live neighbours. See [K440](../../journal/bugs/K440-a-returning-node-drops-its-live-neighbours.md).
+- **R5.d**, in `pauses`: a node came back from isolation, became the coordinator, and dropped both of its live neighbours. See [K440](bugs/K440-a-returning-node-drops-its-live-neighbours.md).
 - **R38**, in `large`: 1.28% of the bystanders were not served, where 1% is allowed and run 11 had 1.34%. For some 7 s after the cut healed, the sequencers' region was behind, with collection pauses of over 100 ms, on saturated cores. No node ended.
 - **R5.a**, in `runaway`: one update of a backlog that also holds spinning ones was refused, with "a run of this actor's code was just stopped; try again", as in run 11.
 - **R37**, in `regions`: one keyed update of a seldom used actor was in doubt after 1.5 s, on saturated cores, as the heir's cut healed. Its repeat was confirmed. The cause was not traced.
@@ -1502,7 +1502,7 @@ Each had three regions and a light load. No scenario promotes one of five region
 While the check was being extended, `destroyed` and `outlived` ran twice, and `spared`, `leased`, `regions` and `crashes` once, on three saturated cores at `LOAD` 0.3 or 0.5.
 None broke R101 to R108. Three other lines broke:
 
-- **R14**, in `regions`: a numbered key stayed in doubt after its region had left. See [P-670](../../journal/bugs/P-670-a-numbered-key-stays-in-doubt-after-a-leave.md). Run 14 did not meet it.
+- **R14**, in `regions`: a numbered key stayed in doubt after its region had left. See [P-670](bugs/P-670-a-numbered-key-stays-in-doubt-after-a-leave.md). Run 14 did not meet it.
 - **R5.a**, once in `regions`, and **R6.b**, in 3 of 79 calls of one `destroyed`. The first example of each was in doubt, with "this node is behind, and time ran out".
 
 ## Run 15: `6bdfa088`, in part
@@ -1527,8 +1527,8 @@ The first with standbys on by default. It had 21 of the 30 scenarios, on seven c
 | `backup`, `spared`, `clients`, `regions` | R6.b, and in `regions` also R22 and R37. Most examples say "this node is behind". They have yet to be run alone. |
 | `players`, `gone` | The first did not start in time. The second found no command in what `tern status` printed, of which it read only the end. It now reads all, and both were clean alone. |
 | `crashes`, `links`, `pauses`, `power`, `runaway`, `disks`, `alone`, `away` | Clean. |
-| `store` | R5.b, in 1 of 874 calls: [P-18](../../journal/bugs/P-18-a-cold-read-waits-twice-as-a-store-stalls.md). It was clean after the fix. |
-| `upgrade` | R60: 36 of 30,574 calls were in doubt. The cores were saturated for half of it. The examples are tasks, which take twice as long with standbys. [P-17](../../journal/bugs/P-17-standbys-make-a-task-run-out-of-time.md) has two more runs, with and without them, and both broke R60. |
+| `store` | R5.b, in 1 of 874 calls: [P-18](bugs/P-18-a-cold-read-waits-twice-as-a-store-stalls.md). It was clean after the fix. |
+| `upgrade` | R60: 36 of 30,574 calls were in doubt. The cores were saturated for half of it. The examples are tasks, which take twice as long with standbys. [P-17](bugs/P-17-standbys-make-a-task-run-out-of-time.md) has two more runs, with and without them, and both broke R60. |
 
 ## Run 17: `4446bbe8`, in part
 
@@ -1537,7 +1537,7 @@ Twelve scenarios, four at a time on eight cores each. No line about lost data or
 | scenarios | result |
 | --- | --- |
 | `backup`, `spared`, `clients`, `five`, `zone`, `detour`, `restarts`, `calm`, `backlogs`, `abandoned` | Clean. |
-| `large` | R4, R6.b, R9 and R38: [P-19](../../journal/bugs/P-19-large-actors-are-seen-late.md). |
+| `large` | R4, R6.b, R9 and R38: [P-19](bugs/P-19-large-actors-are-seen-late.md). |
 | `regions` | R9, in 1 of 6,705 verdicts: the same page. |
 
 ## Run 18: `ebe7ffed`
@@ -1549,8 +1549,8 @@ A scenario's cores were saturated for 89 of 3,135 s in all, and for 21 s in `pow
 
 | scenarios | result |
 | --- | --- |
-| `large` | R38, in 130 of 7,160 cases: 1.8% of the bystanders' calls failed, where 1% may. No node ended. Failures peaked 6 to 10 s after the cut healed, with the cores up to 94% busy, and the commonest reason was "this node is behind". That matches [P-19](../../journal/bugs/P-19-large-actors-are-seen-late.md). The report's first example is of another kind: a numbered key that was repeated on purpose after its verdict, and was in doubt. |
-| `upgrade` | R60, in 14 of 22,185 calls. All were tasks of three steps that were in doubt after 1.5 s, and the cores were never saturated. Two more such tasks fell outside the upgrade. That matches [P-17](../../journal/bugs/P-17-standbys-make-a-task-run-out-of-time.md), though their steps were not traced. Three of the 14 asked for a move, as in [P-11](../../journal/bugs/P-11-a-move-runs-out-of-time-behind-tasks.md). A retry confirmed 13, and the other had no key. |
+| `large` | R38, in 130 of 7,160 cases: 1.8% of the bystanders' calls failed, where 1% may. No node ended. Failures peaked 6 to 10 s after the cut healed, with the cores up to 94% busy, and the commonest reason was "this node is behind". That matches [P-19](bugs/P-19-large-actors-are-seen-late.md). The report's first example is of another kind: a numbered key that was repeated on purpose after its verdict, and was in doubt. |
+| `upgrade` | R60, in 14 of 22,185 calls. All were tasks of three steps that were in doubt after 1.5 s, and the cores were never saturated. Two more such tasks fell outside the upgrade. That matches [P-17](bugs/P-17-standbys-make-a-task-run-out-of-time.md), though their steps were not traced. Three of the 14 asked for a move, as in [P-11](bugs/P-11-a-move-runs-out-of-time-behind-tasks.md). A retry confirmed 13, and the other had no key. |
 | The other 28 | Clean. |
 
 Promotions lost ordinary updates, as R101 allows: 7 in `destroyed` and 6 in `spared`, all from the last 33 ms. In `outlived` and `leased` they lost 489 and 585, which the old site confirmed after it was cut off.
