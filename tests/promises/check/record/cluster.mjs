@@ -73,6 +73,7 @@ export class Cluster {
   regions = [];
   #heirs = new Map();
   #joins = new Map();
+  #starting;
 
   constructor(dir) {
     this.dir = dir;
@@ -83,8 +84,9 @@ export class Cluster {
   }
 
   async up(basePort, jar, regions, ...options) {
-    await this.tern("up", "--regions", regions, "--nodes", 3, "--loops", 2, "--heap-mib", 512, "--fault-shim",
+    this.#starting = this.tern("up", "--regions", regions, "--nodes", 3, "--loops", 2, "--heap-mib", 512, "--fault-shim",
       "--base-port", basePort, "--app", jar, ...options);
+    await this.#starting;
     if (options.includes("--rules")) {
       this.ca = fs.readFileSync(path.join(this.dir, "security/ca.pem"));
       this.tokens = new Tokens(path.join(this.dir, "security/token-signing.key"));
@@ -93,6 +95,8 @@ export class Cluster {
   }
 
   async down() {
+    // Nodes that are started after this has looked for them would be left running.
+    await this.#starting?.catch(() => {});
     if (!fs.existsSync(path.join(this.dir, "cluster.json"))) return;
     // Nothing here is needed again, and a frozen node would only make `down` wait.
     const pids = this.#described().flatMap((region) => region.nodes).map((node) => node.pid).filter((pid) => this.#runs(pid));
