@@ -1,6 +1,6 @@
 # Moving the audit into the check of the promises
 
-The move is not complete, so the audit stays. `clocks`, `lossy` and `relentless` have never run to their end, and are only in [a patch](unlanded-promise-scenarios.diff).
+The move is not complete, so the audit stays. Deleting it would lose the right-hand column below, and the only run of real nodes under faults and load that `./tern test` judges from outside.
 
 New, in tests/promises/check/record/machines/. They use the existing judge, add no line, and report a missed expectation under R85.
 Each also fails if a node ended by itself or logged an alarm (the audit's `no-alarm`, by logs only, and only in these scenarios).
@@ -9,21 +9,21 @@ Each also fails if a node ended by itself or logged an alarm (the audit's `no-al
 | --- | --- | --- |
 | quick | parts in `crashes`, `pauses`, `links`, `power`, `disks` | **its place in `./tern test`**: no scenario of the promises runs in CI, and that judge excuses no busy machine |
 | nodes | `crashes`, `pauses`, `power`; a paused region in `clients` | |
-| zones | `zone` has three nodes | six nodes a region, two failing together |
+| zones | `zone`; six nodes a region, two failing together, in `growth` | |
 | disks | `disks`; new `damaged` | |
 | full-disks | new `failing` | its 1,500 calls a second |
-| failing-disks | new `failing` (full disk fails a replica, status names it, restart beside it); `store` | the *coordinator* dies in a stall; `warm-copies-serve` (R5.b skips a region with a dead node) |
-| stalled-store | `store` | two of three nodes paused |
+| failing-disks | new `failing` (full disk fails a replica, status names it, restart beside it); `store`; the coordinator dies in `stalls` | `warm-copies-serve` (R5.b skips a region with a dead node) |
+| stalled-store | `store`, `stalls` | |
 | new-nodes | new `turnover`; stops in `crashes`, `upgrade` | |
 | clocks | new `clocks` | |
 | links | `links`, `detour`, `five`; packet loss in new `lossy` | |
-| combined | new `lossy` (empty disk in place of flipped bits) | its first step: an empty disk, then a power cut, inside a cut |
+| combined | new `lossy` (empty disk in place of flipped bits), `stalls` | |
 | handovers | new `relentless` | 400 claims and moves a second |
 | postgres | new `postgres` (R5.b is not demanded while the one database is down; nor did the audit) | |
 | rot | new `rot` | afterwards: `backup --stopped` of two damaged disks, and its restore |
-| secure | `players` has TLS and intruders | TLS under kills, cuts and power loss |
+| secure | `players`, `secured` | |
 | backup | `backup`, `lost` | |
-| join-leave | `regions` | crashes during a join; the leaver's whole power cut during its leave |
+| join-leave | `regions`, `reshuffle` | 200 claims and moves a second |
 | ownership | contested names in the load | 100,000 actors, a join inside a cut, `no-ping-pong`, `crowd-size` |
 | rejoin | `regions` | the same addresses; a disk from the earlier life stops its node; `unknown-region-refused` |
 | founder | | all of it: sole founder returns empty, `store.groups` changed (EmptyDisksIT has the first, with no load) |
@@ -41,8 +41,4 @@ restore rules R73/R74, intruders R80, answered-in-2s R2.c/R22, visible-in-3s R4,
 
 Found on the way: the audit's `rot` is stale. Since 3571d6a26 a replica that opened blank is not scrubbed after a minute, and a first port, with the audit's steps, waited 90 s in vain. The new `rot` restarts the node first, and passes.
 
-Runs of the new scenarios (once each, LOAD=0.4, four saturated cores, before the last merges): `failing`, `turnover` and `rot` broke no line. `damaged` broke only R6.b (131 of 2,265; the first was before any fault, "this node is behind").
-`postgres` broke R5.b once, for a cold actor while the one database of both regions was down. An allowance was then added, as the audit has it, and it has not run again.
-`clocks`, `lossy` and `relentless` in the table above are NOT on main: they have never run to their end. They are the first commit of the branch `audit-gone`. Its second commit deletes the audit; do not merge it
-until the right-hand column is empty. It still leaves links to the audit in README.md, docs/README.md and docs/limits.md.
-
+The first port of `postgres` broke R5.b once, for a cold actor while the one database of both regions was down. It was given the allowance that the audit has. [The results](../tests/promises/RESULTS.md) have the runs since.

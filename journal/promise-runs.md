@@ -1,7 +1,6 @@
-# Results of the check of the promises
+# Runs of the check of the promises
 
-Each whole run of [the check](../tests/promises/check/README.md), oldest first. To add one, give it a row here and a section at the end: its commit, its table,
-what else the machine was doing, and the bug behind each broken line. Record the worse runs too.
+Each earlier run of [the check](../tests/promises/check/README.md), oldest first, the worse ones too. [The results](../tests/promises/RESULTS.md) have the last.
 
 | run | commit | answers | faults | broken lines |
 | --- | --- | --- | --- | --- |
