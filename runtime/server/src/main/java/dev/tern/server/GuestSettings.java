@@ -8,12 +8,11 @@ import dev.tern.server.config.NodeConfig;
 import dev.tern.server.config.StoreConfig;
 import dev.tern.store.raft.config.StoreSettings.Node;
 import dev.tern.store.raft.identity.StoreIdentity;
+import dev.tern.store.raft.placement.GuestFounders;
 import dev.tern.store.raft.wire.GuestId;
 import java.nio.file.Path;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -28,11 +27,10 @@ record GuestSettings(GuestId id, Topology.Region region, NodeConfig holder, bool
   /** Of what the holder's actors may take. With that, a fifth of the heap is still free. */
   private static final int HOST_MEMORY_PARTS = 4;
 
-  /** The founders of a guest store that begins on these nodes of the holder. */
-  List<Node> foundersOn(List<Address> nodes) {
-    List<Address> sorted = nodes.stream().sorted(Comparator.comparing(Address::toString)).toList();
-    return IntStream.range(0, sorted.size())
-        .mapToObj(i -> new Node(id.founderName(i + 1), "zone-" + (i + 1), beside(sorted.get(i))))
+  /** The founders of the guest store, should it begin now. */
+  List<Node> foundersAmong(GuestFounders nodes) {
+    return nodes.of(id, region.standby().groups()).stream()
+        .map(it -> new Node(it.name(), it.zone(), beside(it.address())))
         .toList();
   }
 

@@ -15,6 +15,7 @@ import dev.tern.store.raft.group.ReplicaHealth;
 import dev.tern.store.raft.group.log.DurableFolders;
 import dev.tern.store.raft.node.ReplicaPurge;
 import dev.tern.store.raft.node.ReplicaPurge.PurgeProgress;
+import dev.tern.store.raft.placement.GuestFounders;
 import dev.tern.store.raft.standby.GuestDesk;
 import dev.tern.store.raft.table.AtomicFolders;
 import dev.tern.store.raft.wire.DiskShare;
@@ -255,7 +256,9 @@ final class GuestStores implements GuestDesk, AutoCloseable {
 
   private void round(StoreNode store) {
     try {
-      if (!guests.isEmpty() && room.isShort()) {
+      boolean isShort = room.isShort();
+      store.noteRoomForGuests(!isShort);
+      if (isShort) {
         mirrors().forEach(StoreNode::giveWay);
       }
       shareDisk(store);
@@ -271,8 +274,10 @@ final class GuestStores implements GuestDesk, AutoCloseable {
           sweptVersion = 0;
         }
       }
-      List<Address> members =
-          wanted.isEmpty() ? List.of() : store.firstGroup().orTimeout(10, TimeUnit.SECONDS).join();
+      GuestFounders nodes =
+          wanted.isEmpty()
+              ? GuestFounders.UNKNOWN
+              : store.guestFounders().orTimeout(10, TimeUnit.SECONDS).join();
       wanted.forEach(
           (id, of) -> {
             GuestSettings settings = new GuestSettings(id, of, config, unfit.isEmpty());
@@ -282,7 +287,7 @@ final class GuestStores implements GuestDesk, AutoCloseable {
                 .advance(
                     settings,
                     id.siteTerm() == of.standby().siteTerm(),
-                    settings.foundersOn(members));
+                    settings.foundersAmong(nodes));
           });
       guests.forEach(this::passOnGone);
       if (now.version() != sweptVersion || !kept.isEmpty()) {

@@ -19,6 +19,7 @@ import dev.tern.store.raft.node.ReplicaPurge;
 import dev.tern.store.raft.node.ReplicaService;
 import dev.tern.store.raft.node.ShippingService;
 import dev.tern.store.raft.node.StorePlatform;
+import dev.tern.store.raft.placement.GuestFounders;
 import dev.tern.store.raft.standby.GuestDesk;
 import dev.tern.store.raft.standby.StandbyAgent;
 import dev.tern.store.raft.wire.DiskShare;
@@ -194,10 +195,18 @@ public final class StoreNode {
     }
   }
 
-  /** The members of group 0 as far as this node knows, or none if it cannot tell yet. */
-  public CompletableFuture<List<Address>> firstGroup() {
+  /** Tells a region's own planner whether a guest store may begin on this node. */
+  public void noteRoomForGuests(boolean has) {
+    if (running instanceof Running now) {
+      now.steward().noteRoomForGuests(has);
+    }
+  }
+
+  /** Where a guest store could begin, as far as this node knows. */
+  public CompletableFuture<GuestFounders> guestFounders() {
     return CompletableFuture.supplyAsync(
-        () -> running instanceof Running now ? now.holdings().firstGroup() : List.of(),
+        () ->
+            running instanceof Running now ? now.steward().guestFounders() : GuestFounders.UNKNOWN,
         loop::execute);
   }
 

@@ -47,7 +47,7 @@ final class WipedFounderTest {
     for (int i = 0; i < 1_000; i++) {
       machine.ask(
           node -> {
-            var _ = node.firstGroup().thenAccept(named::add);
+            var _ = node.guestFounders().thenAccept(it -> named.add(it.firstGroup()));
           });
       cluster.world.runForMs(5);
     }

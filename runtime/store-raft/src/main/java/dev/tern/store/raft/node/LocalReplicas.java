@@ -262,7 +262,7 @@ public final class LocalReplicas implements ReplicaOwner {
   }
 
   /** An emptied founder knows only of the founding, so it is alone only once it has caught up. */
-  public List<Address> firstGroup() {
+  List<Address> firstGroup() {
     boolean caughtUp = held.get(0) instanceof LocalReplica first && first.replica().caughtUp();
     List<Address> members = summary().members();
     return caughtUp || !members.equals(List.of(self)) ? members : List.of();

@@ -17,9 +17,11 @@ import dev.tern.store.raft.group.ReplicaResult;
 import dev.tern.store.raft.machine.DirectoryRequests;
 import dev.tern.store.raft.placement.DirectoryPlanner;
 import dev.tern.store.raft.placement.GroupCountPlanner;
+import dev.tern.store.raft.placement.GuestFounders;
 import dev.tern.store.raft.placement.RegionPlanner;
 import dev.tern.store.raft.wire.DiskShare;
 import dev.tern.store.raft.wire.GroupView;
+import dev.tern.store.raft.wire.GuestSpace;
 import dev.tern.store.raft.wire.PlacementPlan;
 import dev.tern.store.raft.wire.ReplicaReply;
 import dev.tern.store.raft.wire.StoreMessage.Answers;
@@ -69,6 +71,8 @@ public final class PlacementAgent {
 
   private volatile boolean draining;
   private volatile DiskShare share = DiskShare.ALONE;
+  private volatile boolean roomForGuests = true;
+  private List<GuestSpace> spaces = List.of();
   private Loop.Timer round;
   private Layout followed = new Layout(0, List.of());
 
@@ -131,6 +135,14 @@ public final class PlacementAgent {
     share = with;
   }
 
+  public void noteRoomForGuests(boolean has) {
+    roomForGuests = has;
+  }
+
+  public GuestFounders guestFounders() {
+    return new GuestFounders(holdings.firstGroup(), spaces);
+  }
+
   public void stop() {
     round.cancel();
   }
@@ -169,6 +181,7 @@ public final class PlacementAgent {
     if (layout.version() == followed.version()) {
       if (followed.plans().stream().noneMatch(holdings::isForeign)) {
         holdings.learn(followed.groups());
+        spaces = followed.spaces().isEmpty() ? spaces : followed.spaces();
       }
       holdings.follow(followed.plans());
       if (draining
@@ -227,6 +240,7 @@ public final class PlacementAgent {
                 draining,
                 holdings.checkDisk().failing(),
                 share,
+                roomForGuests,
                 loop.lagMicros(),
                 holdings.led(),
                 List.copyOf(hostedUntilMs.keySet()),
@@ -254,8 +268,9 @@ public final class PlacementAgent {
     PlacementPlan forDirectory =
         relayed != null && fresh ? relayed : PlacementPlan.hint(holdings.known().hint(DIRECTORY));
     plans.add(forDirectory);
-    if (!plans.equals(published.plans()) || !groups.ledger().equals(published.groups())) {
-      published = new Layout(loop.random().nextLong(), plans, groups.ledger());
+    List<GuestSpace> running = regionPlanner.guestSpaces();
+    if (!published.equals(new Layout(published.version(), plans, groups.ledger(), running))) {
+      published = new Layout(loop.random().nextLong(), plans, groups.ledger(), running);
     }
     if (growth != null) {
       growth.round(countPlanner, shipping.agent());

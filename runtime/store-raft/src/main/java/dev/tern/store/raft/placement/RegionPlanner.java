@@ -5,6 +5,7 @@ import dev.tern.core.port.Address;
 import dev.tern.core.store.DiskRoom;
 import dev.tern.store.raft.wire.GroupLedger;
 import dev.tern.store.raft.wire.GroupView;
+import dev.tern.store.raft.wire.GuestSpace;
 import dev.tern.store.raft.wire.PlacementPlan;
 import dev.tern.store.raft.wire.StoreMessage.Offer;
 import dev.tern.store.raft.wire.StoreMessage.Report;
@@ -138,6 +139,11 @@ public final class RegionPlanner {
     return roster.settled() || !usable.isEmpty()
         ? Optional.of(new Offer(region, usable, unwanted, slow, spreadIndex))
         : Optional.empty();
+  }
+
+  /** The nodes that run, as of the last {@link #plan}, once that is known. */
+  public List<GuestSpace> guestSpaces() {
+    return roster.guestSpaces();
   }
 
   StoreNodes roster() {

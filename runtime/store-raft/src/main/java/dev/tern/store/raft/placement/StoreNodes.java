@@ -3,6 +3,7 @@ package dev.tern.store.raft.placement;
 import dev.tern.core.cluster.SlowNodes;
 import dev.tern.core.port.Address;
 import dev.tern.store.raft.wire.DiskShare;
+import dev.tern.store.raft.wire.GuestSpace;
 import dev.tern.store.raft.wire.StoreMessage.Report;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -104,6 +105,21 @@ final class StoreNodes {
     return nodes.keySet().stream()
         .filter(this::usable)
         .sorted(Comparator.comparing(Address::toString))
+        .toList();
+  }
+
+  /** One that is still catching up counts, since all may have just started. */
+  List<GuestSpace> guestSpaces() {
+    return nodes.values().stream()
+        .filter(it -> settled() && nowMs - it.atMs() < FRESH_MS)
+        .map(Heard::report)
+        .map(
+            it ->
+                new GuestSpace(
+                    it.node(),
+                    it.zone(),
+                    it.roomForGuests() && !it.draining() && !it.diskFailing()))
+        .sorted(Comparator.comparing(it -> it.node().toString()))
         .toList();
   }
 

@@ -40,6 +40,7 @@ public sealed interface StoreMessage extends Message {
               in.readBoolean(),
               in.readBoolean(),
               DiskShare.read(in),
+              in.readBoolean(),
               in.readVarInt(),
               in.readList(GroupView::read),
               in.readList(Input::readVarInt),
@@ -47,7 +48,11 @@ public sealed interface StoreMessage extends Message {
               GroupLedger.read(in),
               in.readVarInt());
       case Layout.TAG ->
-          new Layout(in.readLong(), in.readList(PlacementPlan::read), GroupLedger.read(in));
+          new Layout(
+              in.readLong(),
+              in.readList(PlacementPlan::read),
+              GroupLedger.read(in),
+              in.readList(GuestSpace::read));
       case Offer.TAG ->
           new Offer(
               in.readString(),
@@ -194,6 +199,7 @@ public sealed interface StoreMessage extends Message {
       boolean draining,
       boolean diskFailing,
       DiskShare share,
+      boolean roomForGuests,
       int lagMicros,
       List<GroupView> led,
       List<Integer> hosted,
@@ -207,25 +213,35 @@ public sealed interface StoreMessage extends Message {
     public void write(Output out) {
       node.write(out.writeByte(TAG));
       out.writeString(zone).writeBoolean(ready).writeBoolean(draining).writeBoolean(diskFailing);
-      share.write(out).writeVarLong(lagMicros).writeList(led, GroupView::write);
+      share
+          .write(out)
+          .writeBoolean(roomForGuests)
+          .writeVarLong(lagMicros)
+          .writeList(led, GroupView::write);
       out.writeList(hosted, (group, it) -> it.writeVarLong(group)).writeLong(layoutVersion);
       groups.write(out).writeVarLong(shippedGroups);
     }
   }
 
-  /** Answers a {@link Report} with every group's plan, or with none if the version is the same. */
-  record Layout(long version, List<PlacementPlan> plans, GroupLedger groups)
+  /**
+   * Answers a {@link Report} with every group's plan, or with none if the version is the same.
+   *
+   * @param spaces none until every node has had time to report
+   */
+  record Layout(
+      long version, List<PlacementPlan> plans, GroupLedger groups, List<GuestSpace> spaces)
       implements StoreMessage {
     static final int TAG = 7;
 
     /** One with no news of the groups. */
     public Layout(long version, List<PlacementPlan> plans) {
-      this(version, plans, GroupLedger.of(0));
+      this(version, plans, GroupLedger.of(0), List.of());
     }
 
     @Override
     public void write(Output out) {
       groups.write(out.writeByte(TAG).writeLong(version).writeList(plans, PlacementPlan::write));
+      out.writeList(spaces, GuestSpace::write);
     }
   }
 

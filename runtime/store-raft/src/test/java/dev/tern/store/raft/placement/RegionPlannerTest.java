@@ -10,6 +10,7 @@ import dev.tern.store.raft.config.StoreSettings.Node;
 import dev.tern.store.raft.wire.DiskShare;
 import dev.tern.store.raft.wire.GroupLedger;
 import dev.tern.store.raft.wire.GroupView;
+import dev.tern.store.raft.wire.GuestSpace;
 import dev.tern.store.raft.wire.PlacementPlan;
 import dev.tern.store.raft.wire.StoreMessage.Report;
 import java.util.ArrayList;
@@ -292,6 +293,21 @@ class RegionPlannerTest {
     assertThat(moves).isEqualTo(1);
   }
 
+  @Test
+  void guestsAreOfferedTheNodesThatRunOnceAllHaveHadTimeToReport() {
+    found(6, 2);
+    draining.add(node(4));
+    runSeconds(1);
+    assertThat(planner.guestSpaces()).isEmpty();
+
+    live.remove(node(5));
+    runSeconds(3);
+
+    assertThat(planner.guestSpaces())
+        .extracting(GuestSpace::hasRoom)
+        .containsExactly(true, true, true, true, false);
+  }
+
   private void found(int nodes, int count) {
     IntStream.range(0, nodes).mapToObj(RegionPlannerTest::node).forEach(live::add);
     InitialMembers.members(live, count)
@@ -314,6 +330,7 @@ class RegionPlannerTest {
                 draining.contains(node),
                 failing.contains(node),
                 shares.getOrDefault(node, DiskShare.ALONE),
+                true,
                 slow.contains(node.address()) ? 20_000 : 200,
                 led,
                 hosted.getOrDefault(node, List.of()),
