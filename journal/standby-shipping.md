@@ -71,6 +71,22 @@ A standby is chosen while all disks are empty, so room at that time says nothing
 Within a region, a guest store counts the replicas of the holder and of the guests named before it, and leaves a node that is short for one that is ample.
 A follower copies its leader's files only while the disk has room for all of its data again, and otherwise applies its own log.
 
+### Where a guest store begins
+
+In [the fourth run](where-time-goes.md#the-fourth-run) all twelve groups of a guest began on three of twelve nodes, since a guest's founders were the members of its holder's group 0. They did spread, but tidying moves one replica at a time.
+That took 13 s each under load, and 27 were to move. After six minutes 19 had, and one of the three had run short of disk.
+
+The holder's planner now lists its running nodes in each layout, with their zones and whether they have room. A guest is founded on group 0's members and on as many others as give each node one replica (`GuestFounders`).
+
+| design | why not |
+| --- | --- |
+| Move many replicas at once | The three nodes would still be sent everything first, and would then send it all again. |
+| Found one group, and the rest as a store that grows | A group that is open but not yet founded would be a new state for promotions and backups. |
+| Choose all founders freely | Two nodes that knew of different others could found two stores. So a member of group 0 is a founder even if it lacks room, and its replicas then move away. |
+
+A founding waits for every founder, and one that has stopped is dropped from the list after 3 s. A node that starts later is given replicas by tidying, as before.
+With two regions of nine nodes and six groups, all started together, each node began with two replicas of the guest, and none moved.
+
 ## A cut by one number
 
 A first version of the standby's rules was written for one Lamport stamp in place of a vector, with a note in the log of how far the standby had come. It was dropped before it ever ran, for [the vector](standby.md#one-cut-through-all-groups).

@@ -223,5 +223,5 @@ It was of `b59900c7`, once: 54 servers of 6 or 7 cores and two loops, with a gro
 | The generators | The bench blames their lag for 36% of late calls. It follows their machines' steal. | Start more machines than are needed, and give the generators the soundest. |
 | Starved machines keep quiet shards | Eleven of 54 had over two cores stolen, and nine of those still served. | Hand shards over warm, so that moving is cheap. |
 | A group for each node | It saves a round trip, but logs take 23 µs a call where they took 7. | One log, one commit and one witness message for a node. |
-| A guest's replicas | A standby's groups all begin on three nodes, and one of those ran short. Why they did not spread in time is untraced. | Found them spread. |
+| A guest's replicas | A standby's groups all begin on three nodes, and one of those ran short. They spread too slowly. | Done since: they are [founded spread](standby-shipping.md#where-a-guest-store-begins). |
 | Failovers | 2.2 to 5.7 s | Trace the power loss. Copies wait out a lease of 750 ms. |
