@@ -18,18 +18,35 @@
     <fileSet>
       <directory>../..</directory>
       <outputDirectory>.</outputDirectory>
+      <!-- The manual, and the sources and the journal that it links to. -->
       <includes>
         <include>LICENSE</include>
-        <include>README.md</include>
-        <include>CHANGELOG.md</include>
-        <include>clients/csharp/Directory.Build.props</include>
-        <include>clients/csharp/src/**</include>
+        <include>*.md</include>
+        <include>clients/**</include>
         <include>deploy/**</include>
         <include>docs/**</include>
-        <include>runtime/core/README.md</include>
-        <include>runtime/store-raft/README.md</include>
-        <include>tools/bench/README.md</include>
+        <include>examples/**</include>
+        <include>journal/**</include>
+        <include>runtime/**</include>
+        <include>sdk/**</include>
+        <include>tests/**</include>
+        <include>tools/**</include>
+        <include>workloads/**</include>
       </includes>
+      <excludes>
+        <exclude>**/.tern/**</exclude>
+        <exclude>**/__pycache__/**</exclude>
+        <exclude>**/node_modules/**</exclude>
+        <exclude>**/target/**</exclude>
+        <exclude>clients/csharp/**/bin/**</exclude>
+        <exclude>clients/csharp/**/obj/**</exclude>
+        <exclude>clients/typescript/dist/**</exclude>
+      </excludes>
+    </fileSet>
+    <fileSet>
+      <!-- The TypeScript client, which ./tern release has packed. -->
+      <directory>target/npm</directory>
+      <outputDirectory>lib/sdk</outputDirectory>
     </fileSet>
   </fileSets>
   <files>

@@ -1,5 +1,7 @@
 package dev.tern.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.dataformat.toml.TomlMapper;
 import dev.tern.lanternfall.Player;
 import dev.tern.local.LocalClusterException;
@@ -10,6 +12,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -45,17 +48,37 @@ final class SecureOptions {
   }
 
   private List<?> readRules() {
+    Map<String, Object> settings = new TreeMap<>();
     try (InputStream in =
         rules != null
             ? Files.newInputStream(rules)
             : Player.class.getResourceAsStream("rules.toml")) {
-      if (new TomlMapper().readValue(in, Map.class).get("security") instanceof Map<?, ?> table
-          && table.get("rules") instanceof List<?> found) {
-        return found;
-      }
-      throw new LocalClusterException(rules + " has no [[security.rules]]; see docs/security.md.");
+      // Some editors begin a file with a byte-order mark.
+      String text = new String(in.readAllBytes(), UTF_8).replaceFirst("^\\uFEFF", "");
+      flatten("", new TomlMapper().readValue(text, Map.class), settings);
     } catch (IOException e) {
-      throw new LocalClusterException("Cannot read the rules: " + e.getMessage(), e);
+      throw new LocalClusterException(
+          "Cannot read the rules in " + rules + ": " + e.getMessage(), e);
     }
+    if (!(settings.remove("security.rules") instanceof List<?> found)) {
+      throw new LocalClusterException(rules + " has no [[security.rules]]; see docs/security.md.");
+    }
+    if (!settings.isEmpty()) {
+      throw new LocalClusterException(
+          "%s also has %s, and --rules takes only [[security.rules]]. Mend the spelling, or move the rest to each node's node.toml."
+              .formatted(rules, String.join(", ", settings.keySet())));
+    }
+    return found;
+  }
+
+  private static void flatten(String prefix, Map<?, ?> table, Map<String, Object> into) {
+    table.forEach(
+        (key, value) -> {
+          if (value instanceof Map<?, ?> inner) {
+            flatten(prefix + key + ".", inner, into);
+          } else {
+            into.put(prefix + key, value);
+          }
+        });
   }
 }

@@ -12,6 +12,7 @@ import dev.tern.local.LocalCluster;
 import dev.tern.local.LocalClusterException;
 import dev.tern.local.MachineResources;
 import dev.tern.local.RegionSpec;
+import dev.tern.local.TernCommand;
 import dev.tern.recovery.Restore;
 import dev.tern.server.AppScanner;
 import dev.tern.server.config.BadConfig;
@@ -207,10 +208,10 @@ final class UpCommand extends ClusterCommand implements Runnable {
     StatusCommand.describe(cluster).forEach(this::say);
     if (cluster.credentials() instanceof Credentials credentials) {
       say("Clients trust " + credentials.authority());
-      say("Make a token with: ./tern token --dir " + dir + " ana");
+      say("Make a token with: %s token --dir %s ana".formatted(TernCommand.NAME, dir));
     }
     say("Its console is at " + cluster.nodes().getFirst().http());
-    say("Stop it with: ./tern down --dir " + dir);
+    say("Stop it with: %s down --dir %s".formatted(TernCommand.NAME, dir));
   }
 
   private LocalCluster reopen() {
@@ -218,6 +219,9 @@ final class UpCommand extends ClusterCommand implements Runnable {
     if (security.wanted() && !cluster.spec().secured()) {
       throw new LocalClusterException(
           dir + " holds a cluster that is not secured. Use a new folder for --secure.");
+    }
+    if (security.rules != null) {
+      say(dir + " keeps the rules that it was founded with. Use a new folder for others.");
     }
     if (!apps.isEmpty()) {
       cluster.replaceApps(apps);

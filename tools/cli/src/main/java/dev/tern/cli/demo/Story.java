@@ -12,6 +12,7 @@ import dev.tern.lanternfall.MatchRef;
 import dev.tern.lanternfall.Player.Item;
 import dev.tern.lanternfall.PlayerRef;
 import dev.tern.local.LocalCluster;
+import dev.tern.local.TernCommand;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -224,7 +225,8 @@ final class Story implements AutoCloseable {
     }
     narrator.aside(
         allSame(screens)
-            ? "One order everywhere: nothing forked. For an actor of your own, run ./tern new hello"
+            ? "One order everywhere: nothing forked. For an actor of your own, run %s new hello"
+                .formatted(TernCommand.NAME)
             : "The regions DISAGREE. That is a bug in Tern; please report it with this output.");
     return allSame(screens);
   }

@@ -1,5 +1,6 @@
 package dev.tern.cli.project;
 
+import dev.tern.local.TernCommand;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -25,12 +26,12 @@ public final class NewCommand implements Callable<Integer> {
             """
             Made %1$s, with the actor Score. Host it in five regions, and call it from each:
 
-              ./tern up --dir .tern/play --app %1$s
-              ./tern call --dir .tern/play --everywhere Score/finals/add 1
+              %2$s up --dir .tern/play --app %1$s
+              %2$s call --dir .tern/play --everywhere Score/finals/add 1
 
             Run its test with: mvn -f %1$s test
             """,
-            folder);
+            folder, TernCommand.NAME);
     return 0;
   }
 }

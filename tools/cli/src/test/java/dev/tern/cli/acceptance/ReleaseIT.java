@@ -7,6 +7,7 @@ import dev.tern.core.Formats;
 import dev.tern.local.ClusterSpec;
 import dev.tern.server.config.ConfigFile;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -16,11 +17,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The release archive, unpacked and used with nothing else of the source tree. */
 class ReleaseIT {
+  private static final Pattern RELATIVE_LINK = Pattern.compile("]\\(([\\w./-]+)[#)]");
+
   @TempDir Path folder;
 
   @Test
@@ -83,6 +88,36 @@ class ReleaseIT {
     assertThat(run(0, "bash", "-c", tern + "node --config conf/node.toml --check"))
         .contains("is valid");
     assertThat(run(0, "bash", "-c", tern + "get --help 2>/dev/null")).doesNotContain("[gc");
+  }
+
+  @Test
+  void itFindsAJavaByItselfAndHasAllThatItsPagesLinkTo() throws Exception {
+    run(0, "tar", "-xzf", System.getProperty("tern.archive"), "--strip-components=1");
+    Path installed = Files.createDirectory(folder.resolve(".jdks")).resolve("newest");
+    Files.createSymbolicLink(installed, Path.of(System.getProperty("java.home")));
+
+    assertThat(run(0, "bash", "-c", "HOME=$PWD JAVA_HOME=$PWD/gone bin/tern new hello"))
+        .contains("  bin/tern up --dir");
+    assertThat(folder.resolve("hello/lib/dev/tern/tern-parts")).isDirectory();
+
+    Path sources = Path.of(System.getProperty("tern.home"));
+    try (Stream<Path> files = Files.walk(folder)) {
+      assertThat(files.filter(it -> it.toString().endsWith(".md")).flatMap(ReleaseIT::linksOf))
+          .contains(folder.resolve("docs/game-parts.md"))
+          .filteredOn(it -> Files.exists(sources.resolve(folder.relativize(it))))
+          .allMatch(Files::exists);
+    }
+  }
+
+  private static Stream<Path> linksOf(Path page) {
+    try {
+      return RELATIVE_LINK
+          .matcher(Files.readString(page))
+          .results()
+          .map(it -> page.resolveSibling(it.group(1)).normalize());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   @Test
