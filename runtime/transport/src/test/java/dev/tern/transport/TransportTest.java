@@ -130,8 +130,9 @@ class TransportTest {
 
     client.endpoint.execute(
         () -> {
-          peer.send(new PatientNote("first"));
+          // Set first, so that it is due before the patience ends, however slow this turn is.
           client.endpoint.schedule(1_000_000, () -> peer.send(new Note("second")));
+          peer.send(new PatientNote("first"));
         });
 
     assertThat(List.of(server.next(), server.next())).containsExactly("first", "second");
@@ -242,18 +243,19 @@ class TransportTest {
       flushed.join();
     }
     // The socket has room again before Netty knows of it.
+    CompletableFuture<Void> firstHeard = new CompletableFuture<>();
     client.endpoint.execute(
         () -> {
           sent.complete(null);
-          while (server.heard.isEmpty()) {
-            workForUs(1000);
-          }
+          firstHeard.join();
           workForUs(200_000);
           client.endpoint.peer(server.endpoint.address()).send(new Note("last"));
         });
 
     for (String text : texts) {
-      assertThat(server.next()).isEqualTo(text);
+      String heard = server.next();
+      firstHeard.complete(null);
+      assertThat(heard).isEqualTo(text);
     }
     assertThat(server.next()).isEqualTo("last");
   }
