@@ -74,7 +74,7 @@ A follower copies its leader's files only while the disk has room for all of its
 ### Where a guest store begins
 
 In [the fourth run](where-time-goes.md#the-fourth-run) all twelve groups of a guest began on three of twelve nodes, since a guest's founders were the members of its holder's group 0. They did spread, but tidying moves one replica at a time.
-That took 13 s each under load, and 27 were to move. After six minutes 19 had, and one of the three had run short of disk.
+That took 20 s each under load, and 27 were to move. After six minutes 18 had, and one of the three had run short of disk.
 
 The holder's planner now lists its running nodes in each layout, with their zones and whether they have room. A guest is founded on group 0's members and on as many others as give each node one replica (`GuestFounders`).
 
