@@ -72,3 +72,8 @@ So `SpaceSurvey` compares what 16 shards take in the files with what a scan of t
 - An erasure's mark was logged in an idle group only until its leader was clean. A follower's log goes only as it grows, so 7 of 500 seeds never finished.
 - A purge waited for the log's oldest file to go, though a fetched snapshot had already taken it. Only the next full file ended that, which an idle group never wrote.
 - The simulator's secret had the key of the erasure's mark, so a lagging replica seemed to have passed the mark. All but the last 683 seeds ran so.
+
+## Three machines against twenty-four
+
+**The question.** Does a region's throughput grow at least fourfold from 3 nodes to 24, once its groups have grown by themselves? Nodes on one machine share its cores and its disk, so only separate machines can tell.
+The smallest cluster that answers it has 24 servers of two cores, and four generators.
