@@ -47,7 +47,7 @@ These are the changes since `675720e5`, which has wire 3, disk 3 and backup 2. `
 | --- | --- | --- |
 | wire | 5, which talks to neither 3 nor 4 | Stop every node of every region, and start them on the new files. This upgrade cannot be rolled. |
 | disk | 5, and 3 and 4 are read. Format 4 added the marks of shards, the terms of each log, the nodes that may serve copies, the list of builds, the random secret, and more of each task and reminder. A data folder may have the files `stuck-runs` and `marks`. Format 5 added [more](../docs/operating/upgrades.md#versions-of-tern), and makes dead letters of those that 4 had held. | Take a backup first, and in a cluster of one region fill in `store.seeds`. The old release refuses a folder that the new one has opened. |
-| backup | 4, and 2 and 3 are read. It has the new records, and says whether it is of stopped disks. | Take a new backup, since an old one [can have gaps](../docs/operating/upgrades.md#backups-of-older-releases). The old release cannot restore a new one, so keep an old one if you may go back. |
+| backup | 4, and 2 and 3 are read. It has the new records, and says whether it is of stopped disks. | Take a new backup, since an old one [can have gaps](../runtime/recovery/README.md#backups-of-older-releases). The old release cannot restore a new one, so keep an old one if you may go back. |
 | generated code | changed | Compile actors and Java clients again, against this release. |
 | the schema of a build | marks classes, deques and sorted collections, has digests of initial values, and is recorded with the digest of its jars | Have the directory in reach at the first start, and give every node the very same jars. Change no kind of class, record or collection in this very upgrade ([D110](bugs/D110-a-record-became-a-class.md), [D7](bugs/D7-a-class-that-became-a-record-lost-a-value.md)). |
 | an update's random numbers | drawn with a secret | Let tentative updates settle first. One that is open at the upgrade draws other numbers for its verdict ([K41](bugs/K41-a-player-searches-for-good-draws.md)). |

@@ -1,6 +1,6 @@
 # Two faults at once: a run of every pair
 
-This is the run behind [the manual's page](../docs/operating/two-faults.md).
+This is the run behind [the manual's page](../docs/operating/nodes.md#two-faults-at-once).
 
 ## Every pair
 

@@ -37,7 +37,7 @@ Clients are not told the values of added fields. Had the Java client decoded sta
 
 ## Speed
 
-[The figures](../docs/operating/data.md#speed) for small actors pass the aim of 200,000 a second by two to five times, so nothing was tuned.
+[The figures](measured-costs.md#the-data-tools) for small actors pass the aim of 200,000 a second by two to five times, so nothing was tuned.
 In five regions, an export of 100,000 through the kill and restart of a region's only node took 11 s, and gave each actor once.
 
 Large actors were first exported at 25 MB a second. With 200 of 4 MB on three nodes, which shared three cores with a Java reader:

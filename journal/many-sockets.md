@@ -8,7 +8,7 @@ This page is the first attempt. Later figures and changes are in [What a player'
 
 ## How it was measured
 
-[`tern bench-sockets`](../docs/bench.md#players-over-websocket) checks every answer. It found no wrong one in any run that reported.
+[`tern bench-sockets`](../tools/bench/README.md#players-over-websocket) checks every answer. It found no wrong one in any run that reported.
 Three nodes (two loops, a heap of 4 GiB, G1) and the players shared one virtual machine of 8 cores, over loopback. A run warms up for 30 s and
 measures three windows of 10 s. In the last, half of the first node's players reset their sockets and connect again: the *storm*.
 CPU is that of all three nodes, storage and the kernel included, in the second window. One run had the players on another machine, and gave no report.

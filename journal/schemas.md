@@ -2,7 +2,7 @@
 
 Two ways to lose an actor were found together. Renaming the field `gold` and upgrading turned 10,000 gold into a confirmed 100,
 because nothing knew what had been deployed before. And a state could be written, and confirmed, that its own build could not
-read. [actors.md](../docs/actors.md#changing-a-class-that-is-in-use) and [upgrades.md](../docs/operating/upgrades.md) give the rules.
+read. [actors.md](../docs/changing.md) and [upgrades.md](../docs/operating/upgrades.md) give the rules.
 This page gives the reasons. Only the cost of reading back was measured. The other options were weighed, and not built.
 
 ## Renaming changes no byte

@@ -9,7 +9,7 @@ A long run also found that deleting old idempotency keys stopped a region from b
 
 ## How it was measured
 
-One [command](../docs/bench.md#players-over-websocket) now starts three nodes, plays on them, checks every answer, and reports the control and the nodes' CPU:
+One [command](../tools/bench/README.md#players-over-websocket) now starts three nodes, plays on them, checks every answer, and reports the control and the nodes' CPU:
 
 ```sh
 ./tern bench-sockets --players 19500 --rate 36000 --threads 1 --warm-up 40 --seconds 30 --storm-at 20

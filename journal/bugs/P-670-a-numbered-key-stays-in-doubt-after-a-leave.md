@@ -4,7 +4,7 @@
 
 **Found by** The check of the promises, on its first run of `regions` with numbered keys.
 
-**Showed** A socket sent an update of a multi-instance actor under a [numbered key](../../docs/watching.md#numbered-keys) as its region finished leaving, and was closed without an answer.
+**Showed** A socket sent an update of a multi-instance actor under a [numbered key](../../clients/README.md#numbered-keys) as its region finished leaving, and was closed without an answer.
 The heir then left 132 repeats in doubt. An ordinary key is settled there.
 
 **Cause** A closed copy [takes updates after its bequest](M12-a-leaving-region-refuses-updates.md), and their verdicts never reach the heir. So the heir could not call a key lost that had left no trace.

@@ -37,7 +37,7 @@ export interface Reply {
   expiresInMs?: number;
 }
 
-/** What a client sends. docs/watching.md lists the operations. */
+/** What a client sends. clients/README.md lists the operations. */
 export interface Frame {
   op: "hello" | "call" | "follow" | "watch" | "unwatch" | "mint" | "ping" | "renew";
   [field: string]: unknown;

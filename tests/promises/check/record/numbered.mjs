@@ -1,4 +1,4 @@
-// Updates on a socket under numbered keys, kept as docs/watching.md tells a client to.
+// Updates on a socket under numbered keys, kept as clients/README.md tells a client to.
 
 import crypto from "node:crypto";
 import { between, chance, wait } from "./tools.mjs";

@@ -24,7 +24,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** What one WebSocket's client has asked for, and whose token it holds. See docs/watching.md. */
+/** What one WebSocket's client has asked for, and whose token it holds. See clients/README.md. */
 final class SocketSession {
   /** Calls, receipts and watches together. */
   private static final int MOST_OPEN = 1024;

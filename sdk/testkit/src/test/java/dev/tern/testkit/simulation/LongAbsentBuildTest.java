@@ -32,7 +32,7 @@ final class LongAbsentBuildTest {
   private static final ActorType<?> FIRST =
       purse("", "int gold; @Update long earn() { return gold += 100; }");
 
-  /** The way that docs/actors.md gives to change a field: add another, move the value, drop it. */
+  /** How docs/changing.md says to change a field: add another, move the value, drop it. */
   private static final ActorType<?> MOVING =
       purse(
           "",

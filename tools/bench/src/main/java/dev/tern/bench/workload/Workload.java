@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** A workload file, field for field and before scaling. docs/bench.md says what each one means. */
+/** A workload file, field for field and before scaling. tools/bench/README.md explains each. */
 public record Workload(
     int schema,
     String name,

@@ -73,7 +73,7 @@ public final class WorkloadReader {
           String.valueOf(it.getCause().getMessage());
       default ->
           e.getOriginalMessage().startsWith("Missing creator property")
-              ? "missing; every field must be given (see docs/bench.md)"
+              ? "missing; every field must be given (see tools/bench/README.md)"
               : e.getOriginalMessage();
     };
   }

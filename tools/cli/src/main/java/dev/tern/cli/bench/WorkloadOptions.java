@@ -15,7 +15,7 @@ final class WorkloadOptions {
       index = "0",
       arity = "0..1",
       paramLabel = "FILE",
-      description = "The workload; see docs/bench.md.")
+      description = "The workload; see tools/bench/README.md.")
   @Nullable Path file;
 
   @Option(

@@ -41,7 +41,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 
-/** What Tern relies on in JRaft that JRaft does not promise. docs/storage.md says where and why. */
+/** What Tern relies on in JRaft that JRaft does not promise. This module's README lists it. */
 @Execution(ExecutionMode.CONCURRENT)
 class JRaftInternalsTest {
   @TempDir Path folder;
@@ -60,7 +60,7 @@ class JRaftInternalsTest {
   @Test
   void isTheVersionThatWasRead() {
     assertThat(NodeImpl.class.getProtectionDomain().getCodeSource().getLocation().getPath())
-        .as("go through the list in docs/storage.md before changing this")
+        .as("go through the list in runtime/store-raft/README.md before changing this")
         .endsWith("jraft-core-1.4.1.jar");
   }
 
