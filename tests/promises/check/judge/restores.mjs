@@ -3,6 +3,7 @@
 import { NOT_APPLIED } from "./answers.mjs";
 import { actorOf, groupBy, History, isDecided, isMulti, quote } from "./history.mjs";
 import { checkLetters } from "./letters.mjs";
+import { checkSequence } from "./order.mjs";
 import { Tally } from "./tally.mjs";
 
 export function checkRestores(history, tally) {
@@ -46,6 +47,11 @@ function checkNewCluster(history, restored, tally, backup) {
     const stray = entries.find((entry, i) => parting >= 0 && i >= parting && (entries.indexOf(entry) < i || !goesOn(history, history.updates.get(entry), actor, backup)));
     tally.check("R73", stray === undefined, () => ["a state that never was", `${actor} leaves its old list after ${parting} entries, and has update ${stray} behind them`]);
   }
+  // What goes on keeps the order of its region and of its socket. That between regions is settled anew.
+  const sequences = new Tally();
+  for (const [actor, order] of restored.orders) checkSequence(history, sequences, actor, order);
+  sequences.lines.delete("R1.b");
+  tally.absorb("R73", sequences, "in the new cluster");
   for (const update of restored.updates.values()) {
     const first = history.updates.get(update.number)?.confirmed;
     const same = update.confirmed && (!first || JSON.stringify(first.result) === JSON.stringify(update.confirmed.result));
