@@ -32,12 +32,6 @@ public class BenchSingle {
     return ledger.read(replyBytes, cpuUs);
   }
 
-  /** What a real player watches. Like most queries it reads no clock, as busy work does. */
-  @Query
-  public Stamp glance() {
-    return ledger.glance();
-  }
-
   /** A read that also verifies the body. */
   @Query
   public Stamp audit() {

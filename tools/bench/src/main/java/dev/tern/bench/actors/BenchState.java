@@ -53,10 +53,6 @@ public final class BenchState {
     return read(body.length, 0);
   }
 
-  Stamp glance() {
-    return new Stamp(version, chain, false, new byte[0]);
-  }
-
   Stamp audit() {
     return new Stamp(version, chain, bodySum == sum(0, body.length), new byte[0]);
   }

@@ -5,16 +5,22 @@ import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /** The violations that were found, and how much could not be decided. Findings add up. */
 @JsonAutoDetect(fieldVisibility = Visibility.ANY)
 public final class Findings {
   public static final int RULES = 5;
   private static final int EXAMPLES_A_RULE = 10;
+  private static final int MOST_KINDS = 20;
 
   private final long[] violations = new long[RULES + 1];
   private final long[] counts = new long[Count.values().length];
   private final List<Violation> examples = new ArrayList<>();
+
+  /** How often each rule was broken in each way, by the problem's text without its numbers. */
+  private final Map<String, Long> kinds = new TreeMap<>();
 
   /** One broken promise. */
   public record Violation(int rule, String actor, String problem) {}
@@ -57,6 +63,10 @@ public final class Findings {
     return List.copyOf(examples);
   }
 
+  public Map<String, Long> kinds() {
+    return new TreeMap<>(kinds);
+  }
+
   public long count(Count count) {
     return counts[count.ordinal()];
   }
@@ -65,6 +75,7 @@ public final class Findings {
     Arrays.setAll(violations, rule -> violations[rule] + other.violations[rule]);
     Arrays.setAll(counts, i -> counts[i] + other.counts[i]);
     other.examples.forEach(this::keep);
+    other.kinds.forEach(this::countKind);
   }
 
   public void add(Count count, long more) {
@@ -74,6 +85,12 @@ public final class Findings {
   public void violate(int rule, String actor, String problem, long times) {
     violations[rule] += times;
     keep(new Violation(rule, actor, problem));
+    countKind("rule " + rule + ", " + problem.replaceAll("-?\\d+", "N"), times);
+  }
+
+  private void countKind(String kind, long times) {
+    boolean room = kinds.size() < MOST_KINDS || kinds.containsKey(kind);
+    kinds.merge(room ? kind : "other kinds", times, Long::sum);
   }
 
   private void keep(Violation violation) {

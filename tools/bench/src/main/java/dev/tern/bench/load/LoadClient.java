@@ -14,7 +14,6 @@ import dev.tern.core.caller.CallerSettings;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
 import dev.tern.transport.Endpoint;
-import dev.tern.transport.PacedQueue;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -116,7 +115,6 @@ final class LoadClient {
       var around =
           new PlayerClient.Surroundings(
               (Endpoint) loop(),
-              new PacedQueue(loop(), 1),
               players,
               region,
               this::attemptEnded,
@@ -219,6 +217,11 @@ final class LoadClient {
 
   double nowMs() {
     return clock.nowMs();
+  }
+
+  /** Every call that was due before this time has been made. */
+  int playedMs() {
+    return nextMs;
   }
 
   Loop loop() {

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SessionSockets {
   private static final int SWEEP_MS = 500;
+  private static final int WATCHED_BYTES = 16;
 
   /** A lane that stood still for so long may have left its players' pings unanswered. */
   private static final int STALLED_MS = 3000;
@@ -130,8 +131,8 @@ final class SessionSockets {
 
   private void sweep() {
     long nowMs = around.loop().millis();
-    // A logout is due at its session's end, and may not have been made yet.
-    int endedMs = (int) lane.nowMs() - SWEEP_MS;
+    // Not by the clock: a lane that is behind would seat a session again for its last calls.
+    int endedMs = lane.playedMs() - 1;
     unstalledSinceMs = nowMs - sweptAtMs > STALLED_MS ? nowMs : unstalledSinceMs;
     sweptAtMs = nowMs;
     int count = 0;
@@ -170,7 +171,7 @@ final class SessionSockets {
       this.session = session;
       this.player = sessions.player(session);
       String key = lane.stage().roll().name(player);
-      Request watched = BenchSingleRef.Requests.glance(key);
+      Request watched = BenchSingleRef.Requests.read(key, new byte[0], WATCHED_BYTES, 0);
       this.client = new PlayerClient(around, key);
       client.watch(watched, this::pushed);
       this.visit = roomSize == 0 ? null : new RoomVisit(this::wrong);

@@ -10,7 +10,6 @@ import dev.tern.core.Pooling;
 import dev.tern.core.caller.AttemptObserver;
 import dev.tern.core.port.Address;
 import dev.tern.transport.Endpoint;
-import dev.tern.transport.PacedQueue;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import java.util.ArrayList;
@@ -30,12 +29,10 @@ public final class PlayerClient {
   /**
    * What all the players of one loop share.
    *
-   * @param dials players who lose their node dial on their own devices, and here must share a loop
    * @param failures hears what was thrown over an answer, which must not pass for a broken socket
    */
   public record Surroundings(
       Endpoint loop,
-      PacedQueue dials,
       PlayerEntry entry,
       int region,
       AttemptObserver attempts,
@@ -102,6 +99,11 @@ public final class PlayerClient {
 
   /** Ends the open calls as refused or in doubt. */
   public void close() {
+    for (OpenCall call : calls.values()) {
+      if (call.receipt != null && call.failures == 0) {
+        call.trouble = connected() ? "its socket was open, and brought none" : "it had no socket";
+      }
+    }
     connection.close();
     List.copyOf(calls.values()).forEach(OpenCall::giveUp);
   }

@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
 import dev.tern.transport.Endpoint;
-import dev.tern.transport.PacedQueue;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
@@ -38,7 +37,6 @@ final class PlayerConnection {
   }
 
   private final Endpoint loop;
-  private final PacedQueue dials;
   private final PlayerEntry entry;
   private final int region;
   private final String subject;
@@ -57,7 +55,6 @@ final class PlayerConnection {
 
   PlayerConnection(PlayerClient.Surroundings around, String subject, Listener listener) {
     this.loop = around.loop();
-    this.dials = around.dials();
     this.entry = around.entry();
     this.region = around.region();
     this.subject = subject;
@@ -71,11 +68,11 @@ final class PlayerConnection {
     return loop.random().nextLong(Math.min(LONGEST_PAUSE_MS, 50L << Math.min(failures, 10)));
   }
 
-  /** The id that the node gave for its region, or 0 while none has taken the token. */
   long pool() {
     return pool;
   }
 
+  /** The id that the node gave for its region, or 0 while none has taken the token. */
   int regionId() {
     return regionId;
   }
@@ -89,10 +86,6 @@ final class PlayerConnection {
   }
 
   void dial() {
-    dials.submit(this::dialNow);
-  }
-
-  private void dialNow() {
     List<PlayerEntry.WebPort> nodes = entry.nodes().apply(region);
     if (closed) {
       return;

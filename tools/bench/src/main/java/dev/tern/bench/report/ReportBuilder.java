@@ -90,7 +90,7 @@ public final class ReportBuilder {
         new TreeMap<>(evidence.wanBytes()),
         checked(),
         failures(),
-        evidence.notes(),
+        notes(),
         totals.regions().stream().map(this::series).toList(),
         bySecond(this::cores),
         bySecond(this::jitCores));
@@ -111,6 +111,12 @@ public final class ReportBuilder {
         totals.sum(TallyKind.SUCCEEDED, List.of(second))
             + totals.sum(TallyKind.NESTED, List.of(second));
     return new CostFit.Second(ratio(calls, regions), (cores(second) - jitCores(second)) / regions);
+  }
+
+  private List<String> notes() {
+    List<String> notes = new ArrayList<>(evidence.notes());
+    evidence.findings().kinds().forEach((kind, times) -> notes.add(times + " x " + kind));
+    return notes;
   }
 
   private RuleResult safety(int rule) {

@@ -66,5 +66,9 @@ class LongRunTest {
     assertThat(examiner.findings().count(Count.VIEWS_VERIFIED)).isEqualTo(50_000);
     assertThat(examiner.findings().count(Count.TOO_OLD_TO_VERIFY)).isEqualTo(1);
     assertThat(examiner.findings().examples()).singleElement().asString().contains("version 49000");
+    assertThat(examiner.findings().kinds())
+        .hasSize(1)
+        .containsValue(1L)
+        .allSatisfy((kind, _) -> assertThat(kind).contains("version N"));
   }
 }
