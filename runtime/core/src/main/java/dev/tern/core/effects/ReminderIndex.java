@@ -32,6 +32,9 @@ public final class ReminderIndex {
   /** A new owner first serves the calls that waited for it. */
   private static final int FIRST_LOOK_MS = 500;
 
+  /** Few calls wait for a handover, and a late alarm is taken for a sign of an outage. */
+  private static final int FIRST_LOOK_AFTER_HANDOVER_MS = 100;
+
   /**
    * An {@link ActorExpiry} goes by the shard's clock, of which a crash loses what was not saved.
    */
@@ -87,7 +90,8 @@ public final class ReminderIndex {
 
   /** Looks for the alarms that earlier owners set. */
   public void resume() {
-    shard.schedule(FIRST_LOOK_MS + loop.random().nextInt(FIRST_LOOK_MS), () -> expect(0));
+    int leastMs = shard.clock().wasHandedOver() ? FIRST_LOOK_AFTER_HANDOVER_MS : FIRST_LOOK_MS;
+    shard.schedule(leastMs + loop.random().nextInt(leastMs), () -> expect(0));
   }
 
   /** The time of the earliest alarm that is known of, and has yet to be heard. */
@@ -99,9 +103,11 @@ public final class ReminderIndex {
     return timeMs == 0 ? NEVER : timeMs;
   }
 
-  /** For how long this host has had the shard. */
-  long ageMs() {
-    return loop.millis() - openedAtMs;
+  /** For how long the shard has been served with no outage, as far as this host knows. */
+  long servedMs() {
+    return shard.clock().wasHandedOver()
+        ? shard.host().servingTime().elapsedMs()
+        : loop.millis() - openedAtMs;
   }
 
   public void clear(ActorId actor, long alarmMs) {

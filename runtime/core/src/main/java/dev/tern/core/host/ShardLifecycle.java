@@ -223,6 +223,10 @@ final class ShardLifecycle {
     context.stats().add(HostStats.Event.SHARD_OPENED);
     context.servingTime().shardTaken();
     backlogUntilMs = context.loop().millis() + BACKLOG_COMES_WITHIN_MS;
+    if (context.loop().millis() < expectedUntilMs) {
+      opened.clock().noteHandover();
+    }
+    expectedUntilMs = Long.MIN_VALUE;
     openShard = landlord.open(opened, senders);
     while (serving() != null && !early.isEmpty()) {
       enter(early.remove().turn());

@@ -15,6 +15,7 @@ public final class ShardClock {
   private long originMs;
   private long confirmedS;
   private long receiptCapS;
+  private boolean handedOver;
 
   ShardClock(Loop loop) {
     this.loop = loop;
@@ -26,6 +27,16 @@ public final class ShardClock {
 
   public long nowMs() {
     return loop.millis() - originMs;
+  }
+
+  /** Says that this epoch began moments after the last host was asked to give the shard up. */
+  public void noteHandover() {
+    handedOver = true;
+  }
+
+  /** Whether the shard stood still for no more than a handover takes, before this epoch. */
+  public boolean wasHandedOver() {
+    return handedOver;
   }
 
   /** Whether a crash now could set the clock back by more than the slack. */
