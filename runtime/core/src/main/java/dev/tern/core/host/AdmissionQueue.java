@@ -20,6 +20,10 @@ import java.util.ArrayDeque;
  *
  * <p>Calls that are {@linkplain LoadShares light} are spared, so that a hot actor or caller is shed
  * and its neighbours are not. Nothing is counted until a call has waited 50 ms.
+ *
+ * <p>The host's <i>own</i> calls, for its watches, wait in a line of their own and are never shed.
+ * A failover brings tens of thousands at once, and their retries would keep it shedding for good.
+ * The two lines take turns, call by call.
  */
 final class AdmissionQueue {
   private static final long MS = 1_000_000;
@@ -51,9 +55,12 @@ final class AdmissionQueue {
   private final Loop loop;
   private final HostStats stats;
   private final ArrayDeque<Waiting> queue = new ArrayDeque<>();
+  private final ArrayDeque<Runnable> own = new ArrayDeque<>();
+  private boolean inOwnCall;
   private final LoadShares shares = new LoadShares();
   private long sparedNanos;
   private boolean inTurn;
+  private boolean sliceDue;
   private long turnBeganNanos;
   private boolean shedding;
   private long shedAtNanos;
@@ -74,7 +81,7 @@ final class AdmissionQueue {
 
   /** Whether a call that was just read would only be shed later, which costs more. */
   boolean turnsAway(CallMessage.Call call, Peer from) {
-    if (!behind()) {
+    if (inOwnCall || !behind()) {
       return false;
     }
     shares.add(call, from, nanosACall);
@@ -98,8 +105,8 @@ final class AdmissionQueue {
 
   /** Whether a call that was just read may start at once. If not, it must be {@link #defer}red. */
   boolean hasRoom() {
-    if (!queue.isEmpty()) {
-      return false;
+    if (inOwnCall || !queue.isEmpty()) {
+      return inOwnCall;
     }
     long nowNanos = loop.nanos();
     if (!inTurn) {
@@ -113,13 +120,40 @@ final class AdmissionQueue {
   /** Starts an open attempt after those before it, or refuses it. */
   void defer(CallAttempt attempt, Runnable start) {
     stats.add(HostStats.Event.CALL_DEFERRED);
+    planSlice();
     if (queue.isEmpty()) {
-      lastReadingNanos = loop.nanos();
       shedding &= lastReadingNanos - shedAtNanos < CALM_AFTER_NANOS;
-      loop.schedule(0, this::runSlice);
     }
     readSinceSlice++;
     queue.add(new Waiting(attempt, start, unpausedNanos));
+  }
+
+  /** Makes one of the host's own calls, now or in its turn. It will then find room. */
+  void makeOwnCall(Runnable call) {
+    if (own.isEmpty() && hasRoom()) {
+      runOwn(call);
+    } else {
+      planSlice();
+      own.add(call);
+    }
+  }
+
+  private void runOwn(Runnable call) {
+    boolean before = inOwnCall;
+    inOwnCall = true;
+    try {
+      call.run();
+    } finally {
+      inOwnCall = before;
+    }
+  }
+
+  private void planSlice() {
+    if (!sliceDue) {
+      sliceDue = true;
+      lastReadingNanos = loop.nanos();
+      loop.schedule(0, this::runSlice);
+    }
   }
 
   private void runSlice() {
@@ -134,17 +168,31 @@ final class AdmissionQueue {
     }
     int started = 0;
     try {
-      while (!queue.isEmpty() && unpausedNanos < endNanos) {
-        started += startOrShed(queue.remove()) ? 1 : 0;
+      while (anyWait() && unpausedNanos < endNanos) {
+        if (!queue.isEmpty()) {
+          if (!startOrShed(queue.remove())) {
+            continue;
+          }
+          started++;
+        }
+        if (!own.isEmpty()) {
+          runOwn(own.remove());
+          advanceClock();
+        }
       }
     } finally {
       if (started > 0) {
         nanosACall += ((unpausedNanos - beganNanos) / started - nanosACall) / 8;
       }
-      if (!queue.isEmpty()) {
+      sliceDue = anyWait();
+      if (sliceDue) {
         loop.schedule(0, this::runSlice);
       }
     }
+  }
+
+  private boolean anyWait() {
+    return !queue.isEmpty() || !own.isEmpty();
   }
 
   /** Returns whether the call was started. */

@@ -42,6 +42,8 @@ import org.jspecify.annotations.Nullable;
  * its shard.
  */
 final class HostDispatcher {
+  private static final int WAITING_CALL_BYTES = 200;
+
   /** A forwarded call is answered early enough for the answer to cross the slowest link in time. */
   private static final long FORWARDED_PATIENCE_MS = 1100;
 
@@ -94,7 +96,7 @@ final class HostDispatcher {
     this.arrivals = new ArrivalOrder(context.loop());
     this.desk =
         new StandingQueries.Desk(
-            context.loop(), catalog, this::receive, context.budgets().watched());
+            context.loop(), catalog, this::callForWatch, context.budgets().watched());
     ByteBudget unanswered = context.budgets().unanswered();
     this.ownAttempts =
         new OpenAttempts(context.loop(), context.stats(), CallMessage.REPLY_WITHIN_MS, unanswered);
@@ -118,6 +120,17 @@ final class HostDispatcher {
     } else {
       pass(from, ask);
     }
+  }
+
+  /** One that waits may outlast its watch, so it is counted among the watches meanwhile. */
+  private void callForWatch(Peer from, CallMessage.Call call) {
+    long bytes = WAITING_CALL_BYTES + call.arguments().length;
+    context.budgets().watched().take(bytes);
+    intake.makeOwnCall(
+        () -> {
+          context.budgets().watched().take(-bytes);
+          receive(from, call);
+        });
   }
 
   private static boolean tooLarge(CallMessage.Ask ask) {

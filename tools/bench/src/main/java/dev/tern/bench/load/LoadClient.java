@@ -114,11 +114,7 @@ final class LoadClient {
     if (players != null) {
       var around =
           new PlayerClient.Surroundings(
-              (Endpoint) loop(),
-              players,
-              region,
-              this::attemptEnded,
-              this::fail);
+              (Endpoint) loop(), players, region, this::attemptEnded, this::fail);
       sockets = new SessionSockets(this, around, ownSessions);
     }
   }
