@@ -44,11 +44,11 @@ public record Ban(
   }
 
   /**
-   * Whether it only paces calls. Others' stops close nothing to a caller, since a few players could
-   * bring those about.
+   * Whether an earlier release widened it to callers or actors that had no stop. Now only leaks
+   * that have ended nodes do that.
    */
-  boolean paces() {
-    return isWide() || CallerNames.isGroup(caller);
+  boolean isOutdated() {
+    return !CallerNames.isLetters(caller) && (isWide() || CallerNames.isGroup(caller));
   }
 
   /** One that guards a node against its end stays, unless it is wide. */

@@ -100,7 +100,11 @@ final class BanRegistry {
     shard.run(
         () -> {
           if (loaded) {
-            log.release(it -> id.equals(Quarantine.ALL) || id.equals(it.id()));
+            if (id.equals(Quarantine.ALL)) {
+              log.releaseAll();
+            } else {
+              log.release(it -> id.equals(it.id()));
+            }
             answer(from, List.of(), true);
           }
         });
@@ -128,7 +132,7 @@ final class BanRegistry {
 
   private void announce() {
     long nowMs = shard.host().loop().wallMs();
-    if (log.release(it -> it.lapsedAt(nowMs))) {
+    if (log.lapse(nowMs)) {
       save();
     }
     announcing = !log.bans().isEmpty();

@@ -40,20 +40,17 @@ public final class Quarantine implements Bans {
   private static final Logger LOG = LoggerFactory.getLogger(Quarantine.class);
   private static final long REPORT_EVERY_MS = 1000;
 
-  /** Ten times what a stop takes when many come in a row. */
-  private static final long REST_MS = 100;
-
   private final Loop loop;
   private final Network network;
   private final Routes routes;
   private final Catalog catalog;
   private final HostStats stats;
   private final StopReportLog log = new StopReportLog();
+  private final StopThrottle throttle = new StopThrottle();
   private final List<StopReport> unreported = new ArrayList<>();
   private final StuckRunReporter distress;
   private volatile long build;
   private long heardVersion;
-  private long restUntilMs = Long.MIN_VALUE;
   private boolean reporting;
   private @Nullable BanRegistry keeper;
   private volatile BansInForce inForce = BansInForce.NONE;
@@ -82,7 +79,7 @@ public final class Quarantine implements Bans {
 
   @Override
   public boolean active() {
-    return !inForce.isEmpty();
+    return !inForce.isEmpty() || resting();
   }
 
   @Override
@@ -98,11 +95,10 @@ public final class Quarantine implements Bans {
     if (attempt.mayHaveSequencerSend() && objectionToEffects(attempt) instanceof Answer banned) {
       return banned;
     }
-    Ban ban = covering(caller, actor, attempt.call().method());
-    if (ban == null || ban.paces()) {
-      return ban != null && resting() ? StopCause.REFUSAL : null;
+    if (covering(caller, actor, attempt.call().method()) instanceof Ban it) {
+      return refusal(it);
     }
-    return refusal(ban);
+    return throttles(caller, actor, attempt.call().method()) ? StopCause.REFUSAL : null;
   }
 
   @Override
@@ -122,11 +118,17 @@ public final class Quarantine implements Bans {
 
   @Override
   public boolean excuses(RunStopped stop, String caller) {
-    return stop.cutShort() && CallerNames.isOne(caller) && !log.names(caller);
+    return stop.cutShort()
+        && (CallerNames.isOne(caller) || CallerNames.isService(caller))
+        && !log.names(caller);
   }
 
   private boolean resting() {
-    return loop.millis() < restUntilMs;
+    return throttle.hasHadAny() && throttle.followsAStop(loop.millis());
+  }
+
+  private boolean throttles(String caller, ActorId actor, int method) {
+    return resting() && throttle.holdsBack(caller, actor, method, loop.millis());
   }
 
   private Answer refusal(Ban ban) {
@@ -140,7 +142,8 @@ public final class Quarantine implements Bans {
   @Override
   public boolean delays(String caller, ActorId actor, int method) {
     return guardsNodesFrom(caller, actor, method)
-        || (covering(caller, actor, method) != null && resting());
+        || (covering(caller, actor, method) != null && resting())
+        || throttles(caller, actor, method);
   }
 
   @Override
@@ -184,9 +187,9 @@ public final class Quarantine implements Bans {
   @Override
   public void letterStopped(StoppedRun of) {
     if (CallerNames.isOne(of.caller())) {
-      stopped(CallerNames.sendingBy(of.caller()), of.actor(), of.method());
+      countStop(CallerNames.sendingBy(of.caller()), of.actor(), of.method());
       if (of.kind() == RunStopped.Kind.MEMORY) {
-        stopped(CallerNames.backlogOf(of.caller()), of.actor(), of.method());
+        countStop(CallerNames.backlogOf(of.caller()), of.actor(), of.method());
       }
     }
   }
@@ -198,7 +201,11 @@ public final class Quarantine implements Bans {
 
   @Override
   public void stopped(String caller, ActorId actor, int method) {
-    restUntilMs = loop.millis() + REST_MS;
+    throttle.stopped(caller, actor, method, loop.millis());
+    countStop(caller, actor, method);
+  }
+
+  private void countStop(String caller, ActorId actor, int method) {
     count(new StopReport(loop.random().nextLong(), build, caller, actor, method, loop.wallMs()));
   }
 
@@ -214,9 +221,7 @@ public final class Quarantine implements Bans {
 
   /** Bans a method of one actor for everybody, for a run that cost the node its last life. */
   public void condemnHere(ActorId actor, int method) {
-    count(
-        new StopReport(
-            loop.random().nextLong(), build, CallerNames.ANYONE, actor, method, loop.wallMs()));
+    countStop(CallerNames.ANYONE, actor, method);
   }
 
   @Override
@@ -308,7 +313,7 @@ public final class Quarantine implements Bans {
     log.bans().stream().filter(it -> unreported.stream().anyMatch(it::covers)).forEach(bans::add);
     log.adopt(bans);
     enforce();
-    if (!reporting && active()) {
+    if (!reporting && !inForce.isEmpty()) {
       reporting = true;
       loop.scheduleMs(REPORT_EVERY_MS, this::report);
     }
@@ -334,7 +339,7 @@ public final class Quarantine implements Bans {
    * It goes on for as long as there is a ban, since the keeper does not announce the last's end.
    */
   private void report() {
-    reporting = active() || !unreported.isEmpty();
+    reporting = !inForce.isEmpty() || !unreported.isEmpty();
     if (reporting) {
       tellKeeper(new QuarantineMessage.Report(List.copyOf(unreported)));
       loop.scheduleMs(REPORT_EVERY_MS, this::report);

@@ -16,10 +16,10 @@ final class StopReportLog {
   /** So many offences ban a caller: everywhere if it is one, and on one actor if it is many. */
   static final int OFFENCES = 3;
 
-  /** So many different callers slow their group's calls of a method of one actor. */
+  /** With so many different callers stopped on one actor, the fault may well lie in its state. */
   private static final int CALLERS_OF_ACTOR = 5;
 
-  /** So many different actors, and as many callers, slow a group's calls of a whole type. */
+  /** Leaks on so many different actors, by as many callers, close a method of a whole type. */
   private static final int ACTORS_OF_TYPE = 16;
 
   static final int MOST_OFFENCES = 256;
@@ -53,25 +53,50 @@ final class StopReportLog {
     String caller = latest.caller();
     String group = CallerNames.groupOf(caller);
     String key = latest.actor().key();
-    Ban ofType = ban(latest, group, null);
     if (CallerNames.isAnyone(caller)) {
       put(ban(latest, caller, key));
     } else if (CallerNames.isSending(caller)) {
       banIf(ban(latest, caller, null), StopReport::id, OFFENCES);
     } else if (caller.equals(group)) {
       banIf(ban(latest, caller, key), StopReport::id, OFFENCES);
-      banIf(ofType, StopReport::actor, ACTORS_OF_TYPE);
     } else {
-      Ban ofActor = ban(latest, group, key);
-      banIf(ofActor, StopReport::caller, CALLERS_OF_ACTOR);
-      // Where so many are stopped, the fault may well lie in the actor's state.
-      boolean actorIsSuspect = ofActor.paces() && bans.containsKey(ofActor.undated());
+      boolean actorIsSuspect =
+          !CallerNames.isLetters(caller)
+              && count(ban(latest, group, key), StopReport::caller) >= CALLERS_OF_ACTOR;
       banIf(ban(latest, caller, actorIsSuspect ? key : null), StopReport::id, OFFENCES);
-      if (count(ofType, StopReport::caller) >= ACTORS_OF_TYPE) {
-        banIf(ofType, StopReport::actor, ACTORS_OF_TYPE);
-      }
+    }
+    if (CallerNames.isLetters(caller)) {
+      widenForLeaks(latest, group);
     }
     return true;
+  }
+
+  /** Each of these has ended a node, so the next newcomer is not given his own chance to. */
+  private void widenForLeaks(StopReport latest, String group) {
+    banIf(ban(latest, group, latest.actor().key()), StopReport::caller, CALLERS_OF_ACTOR);
+    Ban ofType = ban(latest, group, null);
+    if (latest.caller().equals(group) || count(ofType, StopReport::caller) >= ACTORS_OF_TYPE) {
+      banIf(ofType, StopReport::actor, ACTORS_OF_TYPE);
+    }
+  }
+
+  /**
+   * Lifts the bans whose time is up, and returns whether there were any. One caller's next stop
+   * brings his back, if it comes within another such time. Not so one on his letters, for which
+   * others' may wait.
+   */
+  boolean lapse(long wallMs) {
+    List<StopReport> stillCounted =
+        bans.values().stream()
+            .filter(it -> it.lapsedAt(wallMs))
+            .filter(it -> CallerNames.isOne(it.caller()) && !CallerNames.isSending(it.caller()))
+            .flatMap(it -> offences.stream().filter(it::covers).limit(OFFENCES - 1))
+            .distinct()
+            .map(it -> it.at(wallMs))
+            .toList();
+    boolean any = release(it -> it.lapsedAt(wallMs));
+    offences.addAll(stillCounted);
+    return any;
   }
 
   /** Lifts bans, and forgets the offences that led to them. Returns whether there were any. */
@@ -80,6 +105,11 @@ final class StopReportLog {
     bans.values().removeAll(lifted);
     offences.removeIf(offence -> lifted.stream().anyMatch(it -> it.covers(offence)));
     return !lifted.isEmpty();
+  }
+
+  void releaseAll() {
+    bans.clear();
+    offences.clear();
   }
 
   /** Takes the region's bans in place of its own. */
@@ -117,6 +147,9 @@ final class StopReportLog {
   }
 
   private void put(Ban ban) {
+    if (ban.isOutdated()) {
+      return;
+    }
     bans.merge(ban.undated(), ban, (a, b) -> a.sinceMs() > b.sinceMs() ? a : b);
     if (bans.size() > MOST_BANS) {
       bans.remove(bans.keySet().iterator().next());

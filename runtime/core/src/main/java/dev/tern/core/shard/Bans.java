@@ -14,8 +14,8 @@ public interface Bans {
   boolean active();
 
   /**
-   * Null if a new call may run. A ban on a group closes nothing, unless leaks have ended nodes: it
-   * only makes calls leave the loop to others after each stop.
+   * Null if a new call may run. No ban names a group, unless leaks have ended nodes. But while
+   * stops come in a row, their method's calls leave the loop to others after each.
    */
   @Nullable Answer objection(CallAttempt attempt);
 
@@ -26,8 +26,8 @@ public interface Bans {
   @Nullable Answer objectionToEffects(CallAttempt attempt);
 
   /**
-   * Whether a stop is no verdict. A limit that was cut by others' stops convicts only a player who
-   * has been stopped before, or one rogue could have every slower call rejected.
+   * Whether a stop is no verdict. A limit that was cut by others' stops convicts only a player or a
+   * service that has been stopped before, or one rogue could have every slower call rejected.
    */
   boolean excuses(RunStopped stop, String caller);
 

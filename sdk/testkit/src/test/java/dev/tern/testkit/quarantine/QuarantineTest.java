@@ -139,9 +139,7 @@ final class QuarantineTest extends Casino {
   void aBugThatManyPlayersMeetOnManyActorsSlowsTheMethodAndDoesNotCloseIt() {
     IntStream.range(0, 30).forEach(i -> call(connect(home, "p" + i), move("t" + i, true)));
 
-    Quarantine operator = home.nodes().getFirst().quarantine();
-    assertThat(operator.bans().stream().map(operator::describe))
-        .containsExactly("move of every Table, for any player");
+    assertThat(home.nodes()).allSatisfy(it -> assertThat(it.quarantine().bans()).isEmpty());
     assertThat(call(honest, move("new", false))).isInstanceOf(Answer.Confirmed.class);
 
     List<SimClient> crowd = IntStream.range(0, 100).mapToObj(i -> connect(home, "q" + i)).toList();
@@ -153,21 +151,36 @@ final class QuarantineTest extends Casino {
   }
 
   @Test
-  @ExpectedToFail("KN25")
-  void underSuchABanACutOffRegionRefusesNoSoundUpdate() {
+  void afterSuchStopsACutOffRegionRefusesNoSoundUpdate() {
     SimClient abroad = connect(away, "abroad");
     for (int i = 0; i < 16; i++) {
       call(abroad, HallRef.Requests.arm("h" + i, true));
       call(connect(away, "p" + i), HallRef.Requests.enter("h" + i, true));
     }
-    Quarantine operator = away.nodes().getFirst().quarantine();
-    assertThat(operator.bans().stream().map(operator::describe))
-        .contains("enter of every Hall, for any player");
+    assertThat(stops()).isGreaterThanOrEqualTo(16);
     cluster.links().add((from, to) -> !from.region().equals(to.region()));
+
+    assertNoRefusalAfterStopsBy(abroad, 1);
+  }
+
+  @Test
+  @ExpectedToFail("KN25")
+  void norWhileManyPlayersAreStoppedInARow() {
+    SimClient abroad = connect(away, "abroad");
+    call(abroad, HallRef.Requests.arm("h0", true));
+    cluster.links().add((from, to) -> !from.region().equals(to.region()));
+
+    assertNoRefusalAfterStopsBy(abroad, 5);
+  }
+
+  private void assertNoRefusalAfterStopsBy(SimClient abroad, int players) {
     List<Answer> answers = new ArrayList<>();
-    int before = stops();
-    connect(away, "last").caller().callOnce(HallRef.Requests.enter("h0", true), false, _ -> {});
-    assertThat(world.runUntil(() -> stops() > before, 1000)).isTrue();
+    for (SimClient it :
+        IntStream.range(0, players).mapToObj(i -> connect(away, "z" + i)).toList()) {
+      int before = stops();
+      it.caller().callOnce(HallRef.Requests.enter("h0", true), false, _ -> {});
+      assertThat(world.runUntil(() -> stops() > before, 1000)).isTrue();
+    }
 
     // So many that the caller cannot hide their refusals by retrying.
     for (int i = 0; i < 200; i++) {
@@ -261,7 +274,6 @@ final class QuarantineTest extends Casino {
   }
 
   @Test
-  @ExpectedToFail("E13")
   void aPlayerCannotGoOnCausingStopsByWaitingForThat() {
     for (int round = 0; round < 3; round++) {
       IntStream.range(0, 3).forEach(_ -> call(rogue, move("t", true)));
@@ -300,7 +312,6 @@ final class QuarantineTest extends Casino {
   }
 
   @Test
-  @ExpectedToFail("E11")
   void norTheCallOfAService() {
     call(rogue, move("t", true));
     Fouls.CUT_SHORT.set(true);
