@@ -1,6 +1,6 @@
 # M9401. A pooled update gets a second deadline
 
-**Open.** No release has it. The answer is late and true, and nothing is lost.
+**Fixed.** No release has it. The answer was late and true, and nothing was lost.
 
 **Found by** One of 300 fresh seeds of `calls`. On `b59900c72`: `./tern sim --seed 73154 --kind calls --trace`.
 
@@ -9,6 +9,6 @@
 **Cause** Its host was starved, and at 8,077 ms answered that the update "cannot be pooled". `PooledUpdates.Answers.repeat` then makes a new call under the key, and `RequestTracker.open` gives that a whole deadline of 1.7 s.
 The network dropped its answer. So a [pooled](../pooled-updates.md) update can take twice its caller's deadline.
 
-**Left to try** Have the repeat keep the first call's `openedMs`. `RequestTracker.expire` takes the open calls to be in that order, so it must change too.
+**Fix** The repeat keeps the first call's `openedMs` (`RequestTracker.takeOver`). The open calls expire in their order, and it is out of that, so it has a timer of its own.
 
-**Test** None but the seed.
+**Test** `PooledUpdatesTest#oneThatIsSentBackToGoUnderItsKeyKeepsItsDeadline`.

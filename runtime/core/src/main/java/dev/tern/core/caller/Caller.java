@@ -75,7 +75,7 @@ public final class Caller implements Tern {
             routes,
             numbering(~numbered.client(), Pooling.BELOW_NUMBERS),
             watched,
-            (request, key, place, then) -> callAs(request, key, false, place, Interest.BOTH, then));
+            this::repeatUnpooled);
     this.ownStream = new UpdateStream(loop, numbered.client(), false);
     this.watches =
         new ClientWatches(
@@ -430,27 +430,50 @@ public final class Caller implements Tern {
       @Nullable Place place,
       Interest interest,
       Consumer<Answer> listener) {
-    int region = routes.region();
-    if (!fresh && mayBeTentative(request) && region != 0 && region != key.region()) {
-      repeatElsewhere(request, key, listener);
-    } else if (prepare(request, key.id(), key.floorOfId(), place, interest, listener)
-        instanceof PendingCall call) {
-      call.key = key;
-      call.calledBefore = !fresh;
-      call.pooling = fresh || !mayBeTentative(request) ? null : key.page();
+    if (prepare(request, key, fresh, place, interest, listener) instanceof PendingRequest call) {
       courier.open(call);
     }
   }
 
-  private void repeatElsewhere(Request request, NumberedKey key, Consumer<Answer> listener) {
+  private void repeatUnpooled(
+      Request request, NumberedKey key, Place place, long openedMs, Consumer<Answer> listener) {
+    if (prepare(request, key, false, place, Interest.BOTH, listener)
+        instanceof PendingRequest call) {
+      courier.takeOver(call, openedMs);
+    }
+  }
+
+  /** Null if the call is declined. */
+  private @Nullable PendingRequest prepare(
+      Request request,
+      NumberedKey key,
+      boolean fresh,
+      @Nullable Place place,
+      Interest interest,
+      Consumer<Answer> listener) {
+    int region = routes.region();
+    if (!fresh && mayBeTentative(request) && region != 0 && region != key.region()) {
+      return prepareElsewhere(request, key, listener);
+    }
+    PendingCall call = prepare(request, key.id(), key.floorOfId(), place, interest, listener);
+    if (call != null) {
+      call.key = key;
+      call.calledBefore = !fresh;
+      call.pooling = fresh || !mayBeTentative(request) ? null : key.page();
+    }
+    return call;
+  }
+
+  private @Nullable PendingRequest prepareElsewhere(
+      Request request, NumberedKey key, Consumer<Answer> listener) {
     ActorId actor = actorOf(request);
     if (!routes.topology().is(key.region(), Topology.Standing.LEFT)) {
       decline(listener, ForeignKeyRepeat.OTHER_REGION);
-    } else if (admits(actor, request, listener)) {
-      courier.open(
-          ForeignKeyRepeat.atHeir(
-              actor, request, key, () -> routes.dateMs(loop.millis()), listener));
+      return null;
     }
+    return admits(actor, request, listener)
+        ? ForeignKeyRepeat.atHeir(actor, request, key, () -> routes.dateMs(loop.millis()), listener)
+        : null;
   }
 
   /** Null if the call is declined. */

@@ -40,9 +40,10 @@ final class PooledUpdates {
 
   private record Held(PendingCall call, long untilMs) {}
 
-  /** Makes a call under its key alone, as one that may be a repeat. */
+  /** Makes a call under its key alone, as one that may be a repeat, within its first deadline. */
   interface Fallback {
-    void repeat(Request request, NumberedKey key, Place place, Consumer<Answer> listener);
+    void repeat(
+        Request request, NumberedKey key, Place place, long openedMs, Consumer<Answer> listener);
   }
 
   final NumberedUpdates numbers;
@@ -188,6 +189,7 @@ final class PooledUpdates {
           Objects.requireNonNull(call.request).withBornMs(call.bornMs),
           key,
           new Place(stream, Objects.requireNonNull(call.place).position),
+          call.openedMs,
           answer -> {
             boolean refused = answer instanceof Answer.Refused || AnswerCodec.turnedAway(answer);
             listener.accept(refused && call.doubtful ? AnswerCodec.UNANSWERED : answer);

@@ -77,7 +77,7 @@ final class RequestTracker {
   private final Map<Address, Link> links = new LinkedHashMap<>();
   private final @Nullable Link[] linkOfShard = new Link[Limits.SHARDS];
 
-  /** By serial, and so oldest first. */
+  /** By serial, and so oldest first, but for those that {@link #takeOver}. */
   private final Long2ObjectLinkedOpenHashMap<PendingRequest> open =
       new Long2ObjectLinkedOpenHashMap<>();
 
@@ -117,8 +117,23 @@ final class RequestTracker {
   /** Starts an exchange. Its answer comes in a later turn. */
   void open(PendingRequest exchange) {
     long nanos = loop.nanos();
+    open(exchange, toMs(nanos), nanos);
+  }
+
+  /**
+   * Starts an exchange that takes over from one which was opened earlier, and keeps that one's
+   * deadline. It is not in its turn among the open ones, so it has a timer of its own.
+   */
+  void takeOver(PendingRequest exchange, long openedMs) {
+    long nanos = loop.nanos();
+    open(exchange, openedMs, nanos);
+    loop.scheduleMs(
+        Math.max(0, openedMs + settings.deadlineMs() - toMs(nanos)), () -> giveUp(exchange));
+  }
+
+  private void open(PendingRequest exchange, long openedMs, long nanos) {
     exchange.serial = ++lastSerial;
-    exchange.openedMs = toMs(nanos);
+    exchange.openedMs = openedMs;
     if (exchange.writes() && exchange.request != null) {
       exchange.bornMs =
           exchange.request.bornMs() != 0

@@ -149,6 +149,27 @@ final class PooledUpdatesTest {
     assertThat(ticks()).isEqualTo(11);
   }
 
+  /** It comes late to a copy that has had its repeat, and nothing more reaches its gateway. */
+  @Test
+  void oneThatIsSentBackToGoUnderItsKeyKeepsItsDeadline() {
+    play(10);
+    Request request = keyed(tick(1));
+    scenario.settled(newGateway(), request);
+    SimNode host = scenario.east.nodes().getFirst();
+    List<Answer> answers = new ArrayList<>();
+    long madeMs = scenario.world.millis();
+
+    host.process().pause(1000);
+    gateway.callFresh(request, gateway.caller().newStream(), answers::add);
+    scenario.world.runUntil(() -> scenario.cluster.count(Event.UPDATE_NOT_POOLED) > 0, 1500);
+    scenario.cluster.links().add((from, _) -> from == gateway.process());
+    scenario.world.runUntil(() -> !answers.isEmpty(), 5000);
+
+    assertThat(scenario.cluster.count(Event.UPDATE_NOT_POOLED)).isPositive();
+    assertThat(answers).hasSize(1).doesNotHaveAnyElementsOfTypes(Answer.Confirmed.class);
+    assertThat(scenario.world.millis() - madeMs).isLessThan(2000);
+  }
+
   @Test
   void anUpdateThatALaterOneHasPassedIsRejectedUnderItsKeyToo() {
     UpdateStream socket = gateway.caller().newStream();
