@@ -3,6 +3,7 @@ package dev.tern.testkit.simulation;
 import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
+import dev.tern.core.caller.UpdateStream;
 import dev.tern.core.port.Address;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.history.ProbedActor;
@@ -10,6 +11,7 @@ import dev.tern.testkit.invariant.Violation;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +23,21 @@ final class MonotonicReads {
   /** {@code region} is the id of the region whose copy gave a verdict, or 0 for all answers. */
   private record Source(String client, ProbedActor subject, int region) {}
 
+  /** A client itself, or one of the sockets whose calls it passes on. */
+  record Reader(SimClient client, @Nullable UpdateStream socket) {
+    private String name() {
+      return client.process().name() + (socket == null ? "" : " socket " + socket.id());
+    }
+
+    private void call(Request query, Consumer<Answer> listener) {
+      if (socket == null) {
+        client.caller().call(query, listener);
+      } else {
+        client.caller().call(query, socket, listener);
+      }
+    }
+  }
+
   private record Read(SimClient client, Source copy, long leastVersion) {}
 
   private final Map<Source, Long> highest = new HashMap<>();
@@ -28,28 +45,27 @@ final class MonotonicReads {
   private @Nullable String broken;
 
   /** {@code region} is 0 unless that region's copy gave the version, as a verdict. */
-  void told(SimClient client, ProbedActor subject, long version, int region) {
-    highest.merge(new Source(client.process().name(), subject, 0), version, Math::max);
-    highest.merge(new Source(client.process().name(), subject, region), version, Math::max);
+  void told(Reader reader, ProbedActor subject, long version, int region) {
+    highest.merge(new Source(reader.name(), subject, 0), version, Math::max);
+    highest.merge(new Source(reader.name(), subject, region), version, Math::max);
   }
 
-  void read(SimClient client, ProbedActor subject, Request query) {
-    Source copy = new Source(client.process().name(), subject, client.regionId());
+  void read(Reader reader, ProbedActor subject, Request query) {
+    SimClient client = reader.client();
+    Source copy = new Source(reader.name(), subject, client.regionId());
     open.put(query, new Read(client, copy, highest.getOrDefault(copy, 0L)));
     long told = highest.getOrDefault(new Source(copy.client(), subject, 0), 0L);
-    client
-        .caller()
-        .call(
-            query,
-            answer -> {
-              open.remove(query);
-              if (answer instanceof Answer.Confirmed it) {
-                if (it.version() < told && query.view() != View.TENTATIVE) {
-                  note("%s was told version %d, and then shown %s".formatted(copy, told, it));
-                }
-                told(client, subject, it.version(), 0);
-              }
-            });
+    reader.call(
+        query,
+        answer -> {
+          open.remove(query);
+          if (answer instanceof Answer.Confirmed it) {
+            if (it.version() < told && query.view() != View.TENTATIVE) {
+              note("%s was told version %d, and then shown %s".formatted(copy, told, it));
+            }
+            told(reader, subject, it.version(), 0);
+          }
+        });
   }
 
   void attemptEnded(Request request, Address host, long latencyNanos, @Nullable Answer answer) {

@@ -7,6 +7,7 @@ import dev.tern.api.spi.Request;
 import dev.tern.core.NumberedKey;
 import dev.tern.core.call.UpdateReceipt;
 import dev.tern.core.caller.CallerSettings;
+import dev.tern.core.caller.UpdateStream;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimCluster;
 import dev.tern.testkit.cluster.SimRegion;
@@ -14,6 +15,7 @@ import dev.tern.testkit.history.ObservedAnswer;
 import dev.tern.testkit.history.ProbedActor;
 import dev.tern.testkit.probe.MultiProbeRef;
 import dev.tern.testkit.probe.SingleProbeRef;
+import dev.tern.testkit.simulation.MonotonicReads.Reader;
 import dev.tern.testkit.simulation.TrackedUpdate.Asking;
 import dev.tern.testkit.world.World;
 import java.util.ArrayList;
@@ -127,7 +129,7 @@ final class ReceiptWorkload {
 
   void readAll(SimClient client) {
     if (isOpen(client)) {
-      subjects.forEach(it -> reads.read(client, it, look(it, View.CONFIRMED)));
+      subjects.forEach(it -> reads.read(new Reader(client, null), it, look(it, View.CONFIRMED)));
     }
   }
 
@@ -214,7 +216,7 @@ final class ReceiptWorkload {
               it -> inquire(client, it, Objects.requireNonNull(it.receipt)));
       default -> {
         ProbedActor subject = pick(subjects);
-        reads.read(client, subject, look(subject, pick(List.of(View.values()))));
+        reads.read(new Reader(client, null), subject, look(subject, pick(List.of(View.values()))));
       }
     }
   }
@@ -265,11 +267,37 @@ final class ReceiptWorkload {
 
   private void call(SimClient client, TrackedUpdate update) {
     Asking asking = begin(client, update, false);
-    Consumer<Answer> listener = answer -> hear(update, asking, answer);
-    if (update.cameBySocket(asking)) {
-      client.callFresh(update.request, client.caller().newStream(), listener);
+    UpdateStream socket = update.cameBySocket(asking) ? client.caller().newStream() : null;
+    Reader reader = new Reader(client, socket);
+    Consumer<Answer> listener =
+        answer -> {
+          hear(update, asking, answer);
+          if (answer instanceof Answer.Confirmed it) {
+            confirmed(update, reader, it.version());
+          }
+        };
+    if (socket != null) {
+      client.callFresh(update.request, socket, listener);
     } else {
       client.caller().call(update.request, listener);
+    }
+  }
+
+  /** A socket makes one update, and then reads: at once, and at some time in the next seconds. */
+  private void confirmed(TrackedUpdate update, Reader reader, long version) {
+    boolean byOwnCopy = !update.keyed() && update.receipt != null;
+    reads.told(reader, update.subject, version, byOwnCopy ? update.receipt.region() : 0);
+    if (reader.socket() != null) {
+      Runnable read =
+          () -> {
+            if (isOpen(reader.client())) {
+              world.count("read through a socket that had a verdict");
+              reads.read(
+                  reader, update.subject, look(update.subject, pick(List.of(View.values()))));
+            }
+          };
+      world.after(0, read);
+      world.after(world.random().nextLong(5000) * World.MS, read);
     }
   }
 
@@ -289,12 +317,6 @@ final class ReceiptWorkload {
     }
     if (TrackedUpdate.isVerdict(answer) && update.decidedIn == null && !asking.inquiry()) {
       update.decidedIn = turnover.latest(client.region().name());
-    }
-    if (answer instanceof Answer.Confirmed it
-        && !asking.inquiry()
-        && !update.cameBySocket(asking)) {
-      boolean byOwnCopy = !update.keyed() && update.receipt != null;
-      reads.told(client, update.subject, it.version(), byOwnCopy ? update.receipt.region() : 0);
     }
   }
 
