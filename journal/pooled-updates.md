@@ -63,6 +63,9 @@ Six planted bugs (`pool-…`) are each caught by a test. With the one that finds
   The gateway now holds such a number for ten seconds, and sends the repeat under it. With that, and a generator that backs off as the clients do, the host was at 100,000 a second after 18 s. It had half a core, and cold code.
   At 75,000 a second the same kill left no call in doubt, and the slowest hundredth took 1.1 s.
 - **Notes of [unjournaled keys](resent-updates.md) took 15% of the loop** once a commit had been late, in SHA-256. A numbered key now has a cheap hash, and a group's notes go in one message. The gain was within the noise.
+- **An erasure waited a week for a pool.** Its key pages keep it waiting until the account closes. That left a row of the verdicts above the gateway's last floor, which no player could ask for. A pool now leaves none.
+
+Scripted cases of a rolling deploy, of a whole restore, and of the restore of either region (`RestoredPoolsTest`) found nothing else. After the sequencer's region is restored, a repeat is in doubt, and a receipt keeps its verdict, as for any key.
 
 ## What it costs
 

@@ -306,9 +306,12 @@ final class ClientVerdicts {
     return expiresAtS < nowS && lowestQueued == NONE && aside == null;
   }
 
-  /** The account's own runs that its client has not said it has heard. */
+  /**
+   * The account's own runs that its client has not said it has heard. A pool has none: its players
+   * ask by their keys, whose pages are gone by then.
+   */
   List<VerdictRun> untaken() {
-    return runs.list().stream().filter(run -> run.end() > floor).toList();
+    return runs.list().stream().filter(run -> pool == null && run.end() > floor).toList();
   }
 
   /** Drops what need no longer be kept, and returns whether the whole account can go. */

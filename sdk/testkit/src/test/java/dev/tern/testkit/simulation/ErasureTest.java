@@ -12,12 +12,16 @@ import dev.tern.core.ActorId;
 import dev.tern.core.data.ErasureStep;
 import dev.tern.core.data.StateReader;
 import dev.tern.core.schema.Catalog;
+import dev.tern.core.shard.HostStats;
+import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.Wiring;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An erased actor, whose results and letters repeat its secret, must be in no row. */
 final class ErasureTest {
@@ -76,6 +80,38 @@ final class ErasureTest {
     assertThat(scenario.settled(scenario.inWest, keyed)).isInstanceOf(Answer.Confirmed.class);
     scenario.world.runForMs(45 * 60_000);
 
+    assertThat(leftAfterAFewSteps(type)).isEmpty();
+    assertThat(rowsWithSecret(type)).isZero();
+  }
+
+  /** A few results lie in the copy's header, and many in its archive. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 100})
+  void soArePooledResultsAndNoRepeatBringsOneBack(int players) {
+    ActorType<?> type = deploy(Instances.MULTI);
+    scenario.settled(scenario.inEast, withText(type, "a", "write", ""));
+    SimClient gateway = scenario.inWest;
+    List<Request> sent = new ArrayList<>();
+    for (int player = 1; player <= players; player++) {
+      String key = gateway.keyOfPlayer(player, 1).text();
+      sent.add(withText(type, "a", "write", "secret").withIdempotencyKey(key));
+      gateway.callFresh(sent.getLast(), gateway.caller().newStream(), _ -> {});
+    }
+    scenario.world.runForMs(3000);
+    assertThat(scenario.cluster.count(HostStats.Event.UPDATE_POOLED)).isEqualTo(players);
+
+    assertThat(leftAfterAFewSteps(type))
+        .singleElement()
+        .asString()
+        .startsWith("west has records of recent updates");
+    assertThat(scenario.settled(gateway, sent.getFirst())).isInstanceOf(Answer.Confirmed.class);
+    List<Answer> late = new ArrayList<>();
+    String key = gateway.keyOfPlayer(players + 1L, 1).text();
+    gateway.callFresh(
+        write(type, "a").withIdempotencyKey(key), gateway.caller().newStream(), late::add);
+    scenario.world.runForMs(45 * 60_000);
+
+    assertThat(late.getLast()).isInstanceOf(Answer.Rejected.class);
     assertThat(leftAfterAFewSteps(type)).isEmpty();
     assertThat(rowsWithSecret(type)).isZero();
   }
