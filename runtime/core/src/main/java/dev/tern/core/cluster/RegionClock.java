@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A step of that time against the monotonic clock may be a mistake, a correction or the end of a
  * suspend, and only waiting tells which. Until it has lasted, actors are given the earlier of the
  * two times that it could be, since a reminder that has fired cannot be taken back.
+ *
+ * <p>While many clocks differ, the median depends on which were heard last, and may never rest. So
+ * as much of a step is believed as has lasted, whatever came and went beyond it.
  */
 public final class RegionClock {
   /** A step that has lasted this long is believed. */
@@ -41,6 +44,12 @@ public final class RegionClock {
   private long lookedAtWallMs;
   private boolean hadMajority;
 
+  /** Since when no offset has been believed, and the range of those seen. It may be empty. */
+  private long doubtedSinceMs;
+
+  private long leastSeenOffsetMs = Long.MAX_VALUE;
+  private long mostSeenOffsetMs = Long.MIN_VALUE;
+
   RegionClock(Loop loop, Address self) {
     this.loop = loop;
     this.majority = new ClockMajority(self);
@@ -67,6 +76,11 @@ public final class RegionClock {
   /** Whether the last {@link #nowMs} may have been behind the true time, by any amount. */
   public boolean inDoubt() {
     return seenOffsetMs != believedOffsetMs;
+  }
+
+  /** How far the believed time is ahead of the last {@link #nowMs}, for a step back in doubt. */
+  public long heldBackMs() {
+    return Math.max(0, believedOffsetMs - seenOffsetMs);
   }
 
   /** What to tell another node. Heartbeats ask for it, so even an idle host notices a step. */
@@ -130,12 +144,27 @@ public final class RegionClock {
         || steadyMs - steppedAtMs >= SETTLES_MS
         || (hasMajority && !hadMajority)) {
       believe(offsetMs, steadyMs);
+    } else {
+      doubt(offsetMs, steadyMs);
     }
     hadMajority = hasMajority;
   }
 
+  private void doubt(long offsetMs, long steadyMs) {
+    if (leastSeenOffsetMs > mostSeenOffsetMs) {
+      doubtedSinceMs = steadyMs;
+    }
+    leastSeenOffsetMs = Math.min(leastSeenOffsetMs, offsetMs);
+    mostSeenOffsetMs = Math.max(mostSeenOffsetMs, offsetMs);
+    if (steadyMs - doubtedSinceMs >= SETTLES_MS) {
+      believe(Math.clamp(believedOffsetMs, leastSeenOffsetMs, mostSeenOffsetMs), steadyMs);
+    }
+  }
+
   private void believe(long offsetMs, long steadyMs) {
     believedOffsetMs = offsetMs;
+    leastSeenOffsetMs = Long.MAX_VALUE;
+    mostSeenOffsetMs = Long.MIN_VALUE;
     calls.follow(offsetMs, steadyMs);
   }
 

@@ -1,6 +1,7 @@
 package dev.tern.core.task;
 
 import dev.tern.api.spi.Answer;
+import dev.tern.core.cluster.RegionClock;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.task.TaskCall.State;
 import java.util.ArrayList;
@@ -21,6 +22,9 @@ final class TimeLimits {
 
   /** An earlier run may have had a read's answer in time, and ended before it could log that. */
   private static final long LAST_TRY_MS = 2000;
+
+  /** A host sees a step within a few heartbeats. It is well below the length of a run. */
+  private static final long LONGEST_DOUBT_MS = RegionClock.SETTLES_MS + 5000;
 
   /** The run whose calls these are. */
   interface Run {
@@ -71,22 +75,36 @@ final class TimeLimits {
     watch(call);
   }
 
-  /**
-   * Answers a sleep once the region's clock has come to its end. A look at the clock waits while
-   * that may be behind, or a sleep that began then would end early.
-   */
+  /** Answers a sleep once the region's clock has come to its end, or a look at that clock. */
   void wake(TaskCall sleep) {
+    if (sleep.wakeMs == TaskCall.AT_ONCE) {
+      long askedMs = nowMs();
+      when(sleep, askedMs, 0, () -> readClock(sleep, askedMs));
+      return;
+    }
     Runnable look =
         () -> {
           if (wallMs() < sleep.wakeMs) {
             wake(sleep);
-          } else if (sleep.wakeMs == TaskCall.AT_ONCE && shard.host().regionClock().inDoubt()) {
-            when(sleep, nowMs(), LONGEST_TIMER_MS, () -> wake(sleep));
           } else {
             run.answered(sleep, TaskClock.answerAt(wallMs()));
           }
         };
     when(sleep, nowMs(), Math.clamp(sleep.wakeMs - wallMs(), 0, LONGEST_TIMER_MS), look);
+  }
+
+  /**
+   * Waits while the clock may be behind, or a sleep that began then would end early. A doubt that
+   * outlasts any one step may never end, so then the time that is believed must do.
+   */
+  private void readClock(TaskCall look, long askedMs) {
+    RegionClock clock = shard.host().regionClock();
+    long wallMs = clock.nowMs();
+    if (clock.inDoubt() && nowMs() - askedMs < LONGEST_DOUBT_MS) {
+      when(look, nowMs(), LONGEST_TIMER_MS, () -> readClock(look, askedMs));
+    } else {
+      run.answered(look, TaskClock.answerAt(wallMs + clock.heldBackMs()));
+    }
   }
 
   boolean isOverdue(TaskCall call) {

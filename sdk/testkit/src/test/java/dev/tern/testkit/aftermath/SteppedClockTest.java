@@ -28,6 +28,20 @@ final class SteppedClockTest {
     assertThat(firedAfter(SETTLED_MS)).isTrue();
   }
 
+  @Test
+  void soMuchOfAStepIsBelievedAsHasLastedThoughTheClockNeverRests() {
+    remind(HOUR_MS);
+    town.confirm(ana, PouchRef.Requests.promise("later", 3 * HOUR_MS));
+    step(2 * HOUR_MS);
+    for (int i = 0; i < 10; i++) {
+      step(i % 2 == 0 ? 2 * HOUR_MS : -2 * HOUR_MS);
+      town.world.runForMs(20_000);
+    }
+
+    assertThat(firedAfter(0)).isTrue();
+    assertThat(town.gold("later")).isEqualTo(100);
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {HOUR_MS, -HOUR_MS})
   void aReminderThatIsSetJustAfterACorrectionKeepsItsDelay(long stepMs) {

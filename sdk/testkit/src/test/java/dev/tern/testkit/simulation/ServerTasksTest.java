@@ -14,6 +14,7 @@ import dev.tern.core.shard.HostStats;
 import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.treasury.TreasuryType;
 import dev.tern.testkit.world.SimLinks;
+import dev.tern.testkit.world.World;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
@@ -169,6 +170,24 @@ final class ServerTasksTest {
     assertThat(notes("far")).isEqualTo("before;");
 
     assertEndsWith("far", "before;after;");
+  }
+
+  @Test
+  void aSleepBeginsThoughTheClocksNeverComeToRest() {
+    deploy(Instances.SINGLE, 60);
+    swingTheClocks(-3_600_000, 7_200_000);
+    scenario.world.runForMs(5000);
+    call("ana", "nap");
+    scenario.world.runForMs(55_000);
+    assertThat(notes("far")).isEqualTo("before;");
+
+    assertEndsWith("far", "before;after;");
+  }
+
+  /** Steps them all now, and then to and fro by {@code nextMs}, each time before they settle. */
+  private void swingTheClocks(long nowMs, long nextMs) {
+    scenario.cluster.nodes().forEach(it -> it.process().stepWallClock(nowMs));
+    scenario.world.after(20_000 * World.MS, () -> swingTheClocks(nextMs, -nextMs));
   }
 
   @ParameterizedTest
