@@ -46,3 +46,5 @@ It costs one more small row for an update across regions, and one for a move. A 
 **Test** `SurvivingTaskTest`. Three cases fail without the fix, and two without its conditions. On three real regions, 40 payments to players of a dead region were all finished, once each, within 40 s of its restore.
 
 **Test of what is left** `SurvivingTaskTest#oneThatHadEndedKeepsItsUpdateOfASurvivorAndLosesThatOfAnActorThatWentBack`, `#theRestoreNamesATaskOfALostActor…`, and the four cases after it. Without the contacts, those four name nobody.
+Three more cases have a task that a letter started, one that fell asleep after the backup, and one that woke after it. Each is named.
+A survivor's task that is asleep at the restore is not listed as stuck. It goes on, though its earlier update may be undone, and is named as an ended one is.

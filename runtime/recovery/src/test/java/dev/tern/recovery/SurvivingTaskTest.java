@@ -274,6 +274,55 @@ final class SurvivingTaskTest {
     assertThat(halfUndone()).singleElement().asString().contains("'dee' moved");
   }
 
+  @ParameterizedTest
+  @CsvSource({"east, ana, bo, -1", "south, bo, ana, 1"})
+  void andATaskThatALetterStarted(String region, String from, String to, int kept) {
+    BackupFolder backup = backUpLater();
+    drill.call(region, CoinJarRef.Requests.order("clerk", 1, from, to));
+    drill.world.runForMs(3000);
+    assertThat(drill.cluster.count(HostStats.Event.TASK_STARTED_BY_LETTER)).isOne();
+    drill.region("south").destroy();
+
+    restore(backup);
+
+    assertThat(List.of(tags("ana"), tags("bo"))).containsExactly(List.of(kept), List.of());
+    assertThat(halfUndone()).singleElement().asString().contains("'ana' and 'bo'");
+  }
+
+  /**
+   * The sleeper of a survivor goes on, though its first update was undone. That of a lost actor is
+   * gone, though its first update stands.
+   */
+  @ParameterizedTest
+  @CsvSource({"east, ana, bo, 1", "south, bo, ana, -1"})
+  void andOneThatFellAsleepAfterTheBackup(String region, String payee, String payer, int kept) {
+    BackupFolder backup = backUpLater();
+    drill.call(region, CoinJarRef.Requests.payLater(payee, 1, payer, payee, 100));
+    drill.world.runForMs(3000);
+    assertThat(drill.cluster.count(HostStats.Event.TASK_PUT_AWAY)).isOne();
+    drill.region("south").destroy();
+
+    restore(backup);
+
+    assertThat(List.of(tags("ana"), tags("bo"))).containsExactly(List.of(kept), List.of());
+    assertThat(halfUndone()).singleElement().asString().contains("'ana' and 'bo'");
+  }
+
+  @Test
+  void andOneThatWokeAndEndedAfterIt() {
+    drill.call("east", CoinJarRef.Requests.payLater("ana", 1, "ana", "bo", 100));
+    BackupFolder backup = backUpLater();
+    assertThat(tags("bo")).isEmpty();
+    drill.world.runForMs(100_000);
+    assertThat(tags("bo")).containsExactly(1);
+    drill.region("south").destroy();
+
+    restore(backup);
+
+    assertThat(List.of(tags("ana"), tags("bo"))).containsExactly(List.of(-1), List.of());
+    assertThat(halfUndone()).singleElement().asString().contains("'ana' and 'bo'");
+  }
+
   /** What came just before a backup is named too. */
   private BackupFolder backUpLater() {
     drill.world.runForMs(20_000);

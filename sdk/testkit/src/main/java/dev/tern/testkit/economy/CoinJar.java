@@ -45,6 +45,12 @@ public class CoinJar {
         .thenCompose(_ -> CoinJarRef.of(context, to).note(tag));
   }
 
+  /** Has a letter start the payer's task. */
+  @Update
+  public void order(UpdateContext context, int tag, String from, String to) {
+    context.send(CoinJarRef.to(from).pay(tag, from, to));
+  }
+
   /** Gives a coin of the tag 1 again and again, whenever it is called after a period. */
   @Update
   public void tithe(UpdateContext context, String to, int periodS) {
