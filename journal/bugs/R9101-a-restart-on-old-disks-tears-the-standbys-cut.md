@@ -1,6 +1,6 @@
 # R9101. A restart on old disks can tear the standby's cut
 
-**Partly fixed.** It takes a region of several store groups, which restarts on old disks and is then promoted. One group's shipping must have been behind since before those disks were copied.
+**Fixed.** It takes a region of several store groups, which restarts on old disks and is then promoted. One group's shipping must have been behind since before those disks were copied.
 
 **Found by** One of 700 fresh standby seeds.
 
@@ -15,14 +15,24 @@ That wait is not reported as lag, or a group with no leader would have the stand
 
 **Cost** A region that restarts while one of its groups has no leader ships nothing of the others, so they wait for it too.
 
-**The rest** That other group does not find out if only one group has gone back, nor if its spare answers first. So each position in a vector now bears its group's last cold starts (`LogLineage`), and so does a holder's header.
+**The rest** That other group does not find out if only one group has gone back, nor if its spare answers first. So each position in a vector now bears its group's cold starts (`LogLineage`), and so does a holder's header.
 A need is met only if the holder's log had the same last cold start at that position. A spare's tail is not added to a standby of another history.
 
-- The last cold start alone would not do. An operator restarts a region that has stopped, and the second cold start would hide the first. Four are kept.
+- The last cold start alone would not do. An operator restarts a region that has stopped, and the second cold start would hide the first.
 - Its position alone would not do either, since two starts on the same disks have the same. It bears 20 bits of the id.
 - A vector that meets two histories is *forked*, and nothing that needs it passes the gate. To stop the region for that would have been for good, though its right disks may have been put back. So the keeper leaves the witnesses 20 s to stop it, and then begins a new term.
 - Cold starts of disk format 7 are not listed, since one replica may replay an entry that another applied before the upgrade.
 
-**Left** The same tear after four more cold starts, each later than the lost position, if no vector has met both histories by then.
+**No cold start is forgotten** At first only the last four were kept, and a position before them passed for any history. Four more restarts, 3 s apart, tore the gift again.
+A group now keeps every cold start of the standby's term, and drops the older ones when a term begins (`GroupClock`). The 64th forks its vector, so nothing rests on later positions, and the keeper begins a new term.
 
-**Test** `StandbyTest#norIfTheRegionHasRestartedOnDisksFromBeforeTheGift`, and `#norIfOnlyTheGiversGroupHasGoneBack`, which failed before. `LogVectorTest`.
+| option | verdict, by reasoning |
+| --- | --- |
+| Keep four, and take a position before them for another history | With no loss at all, a standby that was far behind would hold an entry for ever, and a promotion would apply what rests on it. |
+| Keep all, with no bound | A region in a loop of crashes would add six bytes a group to every commit, each time. |
+| Forget one once every holder has applied what needs it | It would spare the new term, but takes a round among the groups and their holders. |
+| **Keep a term's, and end the term at 64** | Built. Most terms have none, and a rolling deploy adds none. |
+
+So about every 64th restart of a whole region holds its effects abroad for 20 s, and fills its standby again. It cannot be promoted during that fill.
+
+**Test** `StandbyTest#norIfTheRegionHasRestartedOnDisksFromBeforeTheGift`, and `#norIfOnlyTheGiversGroupHasGoneBack`, which failed before. `#norIfItThenRestartsTooOftenToCount`, and the case of five restarts, fail if only four are kept. `LogVectorTest`.

@@ -5,8 +5,9 @@ import dev.tern.api.spi.Output;
 import java.util.Arrays;
 
 /**
- * The last few cold starts of a group's log, up to some position. A log that has gone back uses
- * positions again, but only after a cold start, so this tells the two uses apart. It is immutable.
+ * The cold starts of a group's log in one term of its standby, and the last one before, up to some
+ * position. A log that has gone back uses positions again, but only after a cold start, so this
+ * tells the two uses apart. It is immutable.
  */
 public final class LogLineage {
   /** It agrees with any other. Disk format 7 kept none. */
@@ -16,7 +17,7 @@ public final class LogLineage {
   public static final LogLineage ORIGIN = new LogLineage(new long[1]);
 
   /** Every commit bears these of every group, at about six bytes each. */
-  private static final int KEPT = 4;
+  private static final int KEPT = 64;
 
   private static final int ID_BITS = 20;
 
@@ -27,11 +28,24 @@ public final class LogLineage {
     this.starts = starts;
   }
 
-  public LogLineage afterColdStart(long position, long id) {
-    long[] next =
-        Arrays.copyOfRange(starts, Math.max(0, starts.length + 1 - KEPT), starts.length + 1);
+  /** One that is {@linkplain #isFull full} stays as it is, since none of its starts may be lost. */
+  LogLineage afterColdStart(long position, long id) {
+    if (isFull()) {
+      return this;
+    }
+    long[] next = Arrays.copyOf(starts, starts.length + 1);
     next[next.length - 1] = (position << ID_BITS) | (id & ((1 << ID_BITS) - 1));
     return new LogLineage(next);
+  }
+
+  /** Whether it tells no histories apart beyond its last cold start. */
+  boolean isFull() {
+    return starts.length >= KEPT;
+  }
+
+  /** Without what only earlier positions need. */
+  LogLineage onlyLatest() {
+    return starts.length <= 1 ? this : new LogLineage(new long[] {starts[starts.length - 1]});
   }
 
   /** As it was at an earlier position. */

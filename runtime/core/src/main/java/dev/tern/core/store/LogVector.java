@@ -11,7 +11,7 @@ import java.util.Arrays;
  * A vector clock over the logs of a region's store groups, under one term of its standby. A later
  * term supersedes all of an earlier one. Each position has its {@link LogLineage}. It is immutable.
  *
- * <p>Each group keeps one as replicated state, and {@linkplain #afterEntry advances} it with every
+ * <p>Each group keeps one as replicated state, and {@linkplain GroupClock advances} it with every
  * commit and fence. So the vector that answers an entry names that entry, and all that it or any
  * entry before it rests on. Such a vector is a consistent cut, and so is a merger of them, unless
  * it is {@linkplain #forked forked}.
@@ -77,7 +77,7 @@ public final class LogVector {
     return group < histories.length ? histories[group] : LogLineage.UNKNOWN;
   }
 
-  /** Whether it rests on two histories of one group. Only a later term covers it. */
+  /** Whether it may rest on two histories of one group. Only a later term covers it. */
   public boolean forked() {
     return form == Form.FORKED;
   }
@@ -94,9 +94,8 @@ public final class LogVector {
     return new LogVector(Form.WHOLE, term, met, Arrays.copyOf(positions, groups), histories);
   }
 
-  /** A group's vector, once it has applied an entry that bore {@code needs}. */
-  public LogVector afterEntry(int group, long position, LogLineage history, LogVector needs) {
-    return merge(needs).raised(group, position, history);
+  LogVector asForked() {
+    return term == 0 ? this : new LogVector(Form.FORKED, term, revision, positions, histories);
   }
 
   /** With a group at this position or beyond, in any history. */

@@ -39,6 +39,23 @@ class LogVectorTest {
   }
 
   @Test
+  void aGroupWhoseHistoryIsFullForksUntilTheNextTerm() {
+    GroupClock clock = GroupClock.START.afterEntry(0, 100, START);
+    LogVector before = clock.vector();
+    for (int position = 101; position <= 300; position++) {
+      clock = clock.afterColdStart(position, position);
+    }
+    LogVector ends = START.raised(0, 300, clock.history());
+
+    assertThat(ends.covers(before)).isTrue();
+    assertThat(ends.covers(AT_150)).isFalse();
+    assertThat(copyOf(clock.afterEntry(0, 301, START).vector()).forked()).isTrue();
+    GroupClock renewed = clock.afterEntry(0, 301, LogVector.startOf(4)).afterColdStart(302, 1);
+    assertThat(renewed.vector().forked()).isFalse();
+    assertThat(renewed.history().write(new Output()).toBytes()).hasSizeLessThan(16);
+  }
+
+  @Test
   void theRevisionOfDiskFormatSevenIsNotTakenForANewGroup() {
     byte[] term3AtRevision5 = {3, 3, 10, 20, 5};
     LogVector old = copyOf(LogVector.read(new Input(term3AtRevision5))).foundedWith(2);

@@ -12,7 +12,7 @@ import dev.tern.core.standby.StandbyLink;
 import dev.tern.core.standby.StandbyReply;
 import dev.tern.core.standby.StandbyRequest;
 import dev.tern.core.store.DiskRoom;
-import dev.tern.core.store.LogLineage;
+import dev.tern.core.store.GroupClock;
 import dev.tern.core.store.LogVector;
 import dev.tern.core.store.StoredNotice;
 import java.util.ArrayList;
@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** The log of one group of a simulated store, and its leader's {@link Shipper}. */
 public final class SimGroupLog {
   /** All that goes back when the group's disks do. */
-  record Copy(long first, List<Stamped> entries, LogVector vector, LogLineage history) {}
+  record Copy(long first, List<Stamped> entries, GroupClock clock) {}
 
   private record Stamped(ShippedEntry entry, long stamp) {}
 
@@ -41,8 +41,7 @@ public final class SimGroupLog {
   private long first;
 
   private long stamp = 1;
-  private LogVector vector = LogVector.NONE;
-  private LogLineage history = LogLineage.ORIGIN;
+  private GroupClock clock = GroupClock.START;
   private @Nullable Leader leader;
   private long delayNanos;
   private long fillNanos;
@@ -94,19 +93,19 @@ public final class SimGroupLog {
   /** Logs an entry that has been applied, and returns the group's vector after it. */
   LogVector append(LogVector needs, Supplier<byte[]> bytes) {
     long position = end() + 1;
-    vector = vector.afterEntry(group, position, history, needs);
+    clock = clock.afterEntry(group, position, needs);
     if (leader == null) {
       first++;
     } else {
       entries.add(new Stamped(new ShippedEntry(position, needs, bytes.get()), stamp));
       leader.shipper().grew();
     }
-    return vector;
+    return clock.vector();
   }
 
   void coldStart(long id) {
     changeLeader();
-    history = history.afterColdStart(end() + 1, id);
+    clock = clock.afterColdStart(end() + 1, id);
     append(LogVector.NONE, SimLogEntry::ofColdStart);
   }
 
@@ -115,15 +114,14 @@ public final class SimGroupLog {
   }
 
   Copy copy() {
-    return new Copy(first, List.copyOf(entries), vector, history);
+    return new Copy(first, List.copyOf(entries), clock);
   }
 
   void putBack(Copy copy) {
     first = copy.first();
     entries.clear();
     entries.addAll(copy.entries());
-    vector = copy.vector();
-    history = copy.history();
+    clock = copy.clock();
   }
 
   private long end() {
@@ -174,7 +172,7 @@ public final class SimGroupLog {
 
     @Override
     public LogVector vector() {
-      return vector;
+      return clock.vector();
     }
 
     @Override
@@ -207,7 +205,7 @@ public final class SimGroupLog {
         }
         span.add(it.entry());
       }
-      return new LogSpan(after, pointAt(after + span.size()), span).in(history);
+      return new LogSpan(after, pointAt(after + span.size()), span).in(clock.history());
     }
 
     @Override

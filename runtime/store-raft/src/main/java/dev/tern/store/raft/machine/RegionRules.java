@@ -108,7 +108,7 @@ public record RegionRules(int group, int groups) implements GroupRules {
   private byte[] startCold(Kind kind, long index, long id, Tables tables, Tables.Writer writer)
       throws IOException {
     if (kind == Kind.COLD_START) {
-      VectorRow.read(this, tables).afterColdStart(index, id).write(tables, writer);
+      VectorRow.write(VectorRow.read(this, tables).afterColdStart(index, id), tables, writer);
     }
     return endEpochs(kind, id, tables, writer).toBytes();
   }

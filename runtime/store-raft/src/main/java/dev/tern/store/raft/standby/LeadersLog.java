@@ -4,6 +4,7 @@ import dev.tern.core.port.Loop;
 import dev.tern.core.standby.LogSpan;
 import dev.tern.core.standby.ShippedEntry;
 import dev.tern.core.standby.ShippedLog;
+import dev.tern.core.store.GroupClock;
 import dev.tern.core.store.LogLineage;
 import dev.tern.core.store.LogVector;
 import dev.tern.store.raft.machine.StandbyEntries;
@@ -49,11 +50,11 @@ final class LeadersLog extends CommittedSpans implements ShippedLog {
   }
 
   /** A machine that cannot say is being closed. Until then, no plan may pass for the latest. */
-  private VectorRow row() {
+  private GroupClock row() {
     try {
       return VectorRow.of(group.machine());
     } catch (IOException e) {
-      return new VectorRow(LogVector.startOf(Long.MAX_VALUE), LogLineage.UNKNOWN);
+      return new GroupClock(LogVector.startOf(Long.MAX_VALUE), LogLineage.UNKNOWN);
     }
   }
 
