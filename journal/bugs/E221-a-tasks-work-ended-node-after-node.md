@@ -20,7 +20,23 @@ Greedy work is stopped at every later check, or by force, and fails like any oth
 Now it must pass three. Of 50 such runs in a bare JVM of 256 MiB on busy cores, 24 were judged only after the reserve was spent and 4 met an `OutOfMemoryError`. With three collections, 6 and none did. The work and its watch often judge at once; while that counted as two passes, the test below failed 4 runs of 25, and since then none of 150.
 The node's log does not show that this was its cause, and force still [races with such a loop](../heap.md#what-is-left). Honest work that promotes much garbage may now stall its node three times, not once.
 
-**Test** `FullHeapTest#workThatHasPassedACollectionIsStillStoppedBeforeTheHeapIsFull` is for the third fix. `HeapIT#greedyBlockingWorkFailsAndCostsNoNode` lost its nodes without the second fix, and `UnattendedTaskTest#oneWhoseWorkEndsItsNodeLeavesTimeForARestartAndIsSoonListed` fails without the first.
+**Fourth fix** The logs of the collector showed that force is quick, at 20 to 100 ms, and that the verdict was late. It went by the old generation, which lags by a whole young one, and it came only every 50 ms.
+So it often came when the heap was full, where each small allocation of the judge waits for a whole collection. Now work that has kept half its budget is judged every 4 ms, and forced at once.
+It earns a collection as soon as both generations together have grown by a budget and a quarter. If it is found greedy and then meets the JVM's error first, that counts as its stop.
+
+These are runs that fill a set inside the JDK, four in each bare JVM of 256 MiB with 50 MiB alive, and four JVMs on four cores of a crowded machine.
+
+| | runs that left under 32 MiB |
+| --- | --- |
+| before | 29 of 80, and 11 of 32 |
+| the earlier collection, and one for the garbage of the last greedy run | 4 of 32 |
+| those, and judging every 4 ms | 3 of 80 |
+| **as kept**, with no collection for that garbage | 6 of 80, and 5 of 80 |
+
+We first blamed that garbage, which hides the room from the next run. Collecting it gained too little to tell from noise. The earlier collection gained nothing for an actor's own runs, so they do not get it.
+No other thread met an error in any of these runs, and 42 such tasks on real nodes ended none even before. So this widens the margin, and the node's death was not reproduced. Honest work that promotes much may now stall its node six times.
+
+**Test** `FullHeapTest#workThatHasPassedACollectionIsStillStoppedBeforeTheHeapIsFull` is for the third fix, and `#norDoesALargeYoungGenerationHideWhatWorkKeeps` for the fourth's collection. The closer judging has no test. `HeapIT#greedyBlockingWorkFailsAndCostsNoNode` lost its nodes without the second fix, and `UnattendedTaskTest#oneWhoseWorkEndsItsNodeLeavesTimeForARestartAndIsSoonListed` fails without the first.
 
 **Cost** Work that keeps over half of the free heap is stopped, even under a lock, as the JVM's own error could stop it. So is long work that makes as much garbage while something else takes that half.
 A task whose host ends during its work goes on 15 to 30 s later, unless its caller retries.

@@ -26,8 +26,8 @@ import org.jspecify.annotations.Nullable;
 final class BlockingRun {
   private static final ThreadLocal<BlockingRun> CURRENT = new ThreadLocal<>();
   private static final long TURN_MS = 50;
+  private static final long GLANCE_NANOS = 4_000_000;
   private static final long LONGEST_SLEEP_MS = 128;
-  private static final int MOST_COLLECTIONS = 3;
   private static final Set<BlockingRun> ALL = ConcurrentHashMap.newKeySet();
 
   /** How many runs are past their limit, and computing where they cannot be stopped. */
@@ -56,7 +56,6 @@ final class BlockingRun {
   private boolean ended;
   private boolean sawTick;
   private volatile boolean greedy;
-  private final AtomicInteger collectionsPassed = new AtomicInteger();
 
   /** Whether the work is to heed its next check. Such work is counted in {@link RunChecks}. */
   private boolean flagged;
@@ -98,6 +97,12 @@ final class BlockingRun {
       }
       run.judgeMemory();
       return perform(work);
+    } catch (OutOfMemoryError error) {
+      // The JVM may be quicker than the stop.
+      if (run.greedy) {
+        throw new RunStopped(RunStopped.Kind.MEMORY);
+      }
+      throw error;
     } finally {
       CURRENT.remove();
       ALL.remove(run);
@@ -147,24 +152,9 @@ final class BlockingRun {
     return any;
   }
 
-  /**
-   * Long work has its garbage promoted, so only a whole collection shows what it keeps. That stalls
-   * the node, so work that has passed a few is judged again only once the reserve is spent. One is
-   * too few: work that grows steadily comes to the first just as it nears its budget, and often
-   * passes.
-   */
   private void judgeMemory() {
-    int passed = collectionsPassed.get();
-    boolean trusted = passed >= MOST_COLLECTIONS;
-    if (greedy || !memory.exceeded(1) || (trusted && !HeapReserve.reserveSpent())) {
-      return;
-    }
-    System.gc();
-    if (memory.exceeded(1)) {
+    if (!greedy && memory.exceededOnceCollected()) {
       greedy = true;
-    } else {
-      // The work and the watch often judge at once, which counts as one pass.
-      collectionsPassed.compareAndSet(passed, passed + 1);
     }
   }
 
@@ -243,10 +233,7 @@ final class BlockingRun {
         LockSupport.park();
       }
       unwatched = false;
-      long untilNanos = System.nanoTime() + TURN_MS * 1_000_000;
-      while (untilNanos - System.nanoTime() > 0) {
-        LockSupport.parkNanos(untilNanos - System.nanoTime());
-      }
+      awaitTick();
       try {
         Map<Class<?>, Integer> byKind = new HashMap<>();
         for (BlockingRun run : ALL) {
@@ -268,6 +255,34 @@ final class BlockingRun {
         // The next tick may have the memory to stop whatever took it.
       }
     }
+  }
+
+  /** Work that has used half of its memory could fill the heap meanwhile, so it is looked at. */
+  private static void awaitTick() {
+    long untilNanos = System.nanoTime() + TURN_MS * 1_000_000;
+    while (untilNanos - System.nanoTime() > 0) {
+      boolean growing = judgeGrowingRuns();
+      long leftNanos = untilNanos - System.nanoTime();
+      LockSupport.parkNanos(growing ? Math.min(leftNanos, GLANCE_NANOS) : leftNanos);
+    }
+  }
+
+  private static boolean judgeGrowingRuns() {
+    boolean any = false;
+    try {
+      for (BlockingRun run : ALL) {
+        if (!run.greedy && run.memory.isHalfwayThere()) {
+          any = true;
+          run.judgeMemory();
+          if (run.greedy) {
+            var _ = run.tick();
+          }
+        }
+      }
+    } catch (OutOfMemoryError _) {
+      // As at a tick.
+    }
+    return any;
   }
 
   /** Returns whether the work has kept its carrier for a whole turn without heeding a check. */

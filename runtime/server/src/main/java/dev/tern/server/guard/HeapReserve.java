@@ -51,6 +51,12 @@ final class HeapReserve {
     return roomBytes;
   }
 
+  /** What has been allocated lately, alive or not, and so is missing from {@link #bytes}. */
+  static long youngBytes() {
+    Runtime runtime = Runtime.getRuntime();
+    return runtime.totalMemory() - runtime.freeMemory() - (HEAP_BYTES - bytes());
+  }
+
   /**
    * As {@link #bytes}, when the last collection ended. A large array is born in the old generation,
    * but any collection frees it.

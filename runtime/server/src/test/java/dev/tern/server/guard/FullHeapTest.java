@@ -12,6 +12,7 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -37,6 +38,12 @@ class FullHeapTest {
   @Test
   void workThatHasPassedACollectionIsStillStoppedBeforeTheHeapIsFull() throws IOException {
     assertThat(outputOf(LateHoarder.class, "-Xms512m", "-Xmx512m")).contains("stopped in time");
+  }
+
+  @Test
+  void norDoesALargeYoungGenerationHideWhatWorkKeeps() throws IOException {
+    assertThat(outputOf(YoungHoarder.class, "-Xms512m", "-Xmx512m", "-Xmn232m"))
+        .contains("stopped with a third of the heap to spare");
   }
 
   @Test
@@ -134,14 +141,7 @@ class FullHeapTest {
   /** Each page lives long enough to be promoted. */
   static final class PagedWork {
     static void main() throws Exception {
-      OutOfMemoryExit.install();
-      ClassLoader loader = PagedWork.class.getClassLoader();
-      try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
-        System.out.println(
-            threads
-                .submit(() -> BlockingRun.call(PagedWork::report, null, loader, 60_000, 0))
-                .get());
-      }
+      printResultOf(PagedWork::report);
     }
 
     private static String report() {
@@ -163,14 +163,7 @@ class FullHeapTest {
   /** It makes pages until their garbage has earned a whole collection, and then keeps all. */
   static final class LateHoarder {
     static void main() throws Exception {
-      OutOfMemoryExit.install();
-      ClassLoader loader = LateHoarder.class.getClassLoader();
-      try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
-        System.out.println(
-            threads
-                .submit(() -> BlockingRun.call(LateHoarder::work, null, loader, 60_000, 0))
-                .get());
-      }
+      printResultOf(LateHoarder::work);
     }
 
     private static String work() {
@@ -195,6 +188,35 @@ class FullHeapTest {
           .filter(it -> it.getName().equals("G1 Old Generation"))
           .mapToLong(GarbageCollectorMXBean::getCollectionCount)
           .sum();
+    }
+  }
+
+  /** Only the second collection of its young generation would show it to be over its budget. */
+  static final class YoungHoarder {
+    static void main() throws Exception {
+      printResultOf(YoungHoarder::work);
+    }
+
+    private static String work() {
+      List<byte[]> kept = new ArrayList<>();
+      try {
+        while (kept.size() < 512 * 16 * 2 / 3) {
+          kept.add(new byte[64 << 10]);
+          BlockingRun.checkMemory();
+        }
+        return "kept two thirds of the heap";
+      } catch (RunStopped _) {
+        return "stopped with a third of the heap to spare";
+      }
+    }
+  }
+
+  private static void printResultOf(Callable<String> work) throws Exception {
+    OutOfMemoryExit.install();
+    ClassLoader loader = FullHeapTest.class.getClassLoader();
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      System.out.println(
+          threads.submit(() -> BlockingRun.call(work, null, loader, 60_000, 0)).get());
     }
   }
 
