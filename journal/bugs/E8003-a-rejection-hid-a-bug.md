@@ -1,6 +1,6 @@
 # E8003. A rejection hid a bug in its refund, or in its neighbour
 
-**Partly fixed.**
+**Fixed,** for code that was compiled with Tern's processor.
 
 **Found by** a scripted simulation of the contract for tasks.
 
@@ -18,7 +18,9 @@ A join of the context's own, with `allOf` refused, would have broken every task 
 
 A library that was compiled without Tern's processor keeps its plain futures. An exception that it handles on one lists the task if that is rejected later, and one that is thrown on one can still be hidden.
 
-**Left** By reading, so can one in the game's own code, on a future that the weaver passes over: one in a static field, one from `completedStage` or `failedStage`, or one made by a method reference such as `CompletableFuture::completedFuture`.
-An example is `allOf(rejected, DONE.thenRun(bug))`, where `DONE` is a constant. To adopt a plain future where a stage is chained to it, and not where it is made, would cover all three.
+At first the weaver adopted a future only where it was made. That passed over one in a static field, as in `allOf(rejected, DONE.thenRun(bug))`, and those of `completedStage`, `failedStage` and method references.
+So it now also adopts the receiver and the arguments of each call that chains or joins futures.
+
+**Left** Besides such libraries: a stage that is chained to a constant by a method reference, such as `DONE::thenRun`, and a task's own future that is kept for another task.
 
 **Test** `TaskAttacksTest#aBugBesideARejectionIsListed`. `#anExceptionThatWasHandledDoesNotHoldUpARejection` guards the other side.

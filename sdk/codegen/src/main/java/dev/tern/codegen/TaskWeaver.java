@@ -17,9 +17,10 @@ import java.lang.classfile.ClassModel;
 import java.lang.classfile.ClassTransform;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
-import java.lang.classfile.CodeModel;
 import java.lang.classfile.MethodBuilder;
 import java.lang.classfile.MethodElement;
+import java.lang.classfile.Opcode;
+import java.lang.classfile.attribute.CodeAttribute;
 import java.lang.classfile.attribute.StackMapTableAttribute;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LineNumber;
@@ -31,10 +32,13 @@ import java.nio.file.FileSystemNotFoundException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.regex.Pattern;
 import javax.annotation.processing.ProcessingEnvironment;
 import javax.lang.model.element.TypeElement;
 import javax.tools.StandardLocation;
@@ -42,14 +46,20 @@ import javax.tools.StandardLocation;
 /**
  * Adds the calls of {@link TaskHooks} to each class file that the compiler has just written. A
  * node's own weaving would not do: a test kit runs classes as they are, and types are erased by
- * then. A class that makes no future and starts no work is left alone.
+ * then. A class that uses no future and starts no work is left alone.
  */
 final class TaskWeaver implements TaskListener {
   private static final ClassDesc HOOKS = ClassDesc.of(TaskHooks.class.getName());
   private static final ClassDesc FUTURE = ClassDesc.of(CompletableFuture.class.getName());
+  private static final ClassDesc STAGE = ClassDesc.of(CompletionStage.class.getName());
+  private static final Set<ClassDesc> ADOPTABLE = Set.of(FUTURE, STAGE, FUTURE.arrayType());
   private static final ClassDesc WORK = ClassDesc.of(Callable.class.getName());
   private static final Set<String> FACTORIES =
       Set.of("allOf", "anyOf", "completedFuture", "failedFuture");
+
+  /** The methods that make a future depend on others. */
+  private static final Pattern CHAINING =
+      Pattern.compile("(then|runAfter|applyTo|accept|handle|when|exceptionally).*|allOf|anyOf");
 
   /** No branch is added, so the frames stand. To work them out would need the game's classes. */
   private static final ClassFile CLASS_FILES =
@@ -118,6 +128,9 @@ final class TaskWeaver implements TaskListener {
     /** How many futures have yet to be initialised. A subclass's call of super has no such. */
     private int newFutures;
 
+    /** The first local variable that the method does not use. */
+    private int freeSlot;
+
     boolean changed;
 
     ClassWeaver(TypeElement type, WorkTypes types) {
@@ -125,9 +138,10 @@ final class TaskWeaver implements TaskListener {
       this.types = types;
     }
 
-    /** A static field's future is left as it is, since it outlasts the task that first needs it. */
+    /** A static field's future is made plain, since it outlasts the task that first needs it. */
     void weave(MethodBuilder method, MethodElement element) {
-      if (element instanceof CodeModel code) {
+      if (element instanceof CodeAttribute code) {
+        freeSlot = code.maxLocals();
         boolean adopts = !code.parent().orElseThrow().methodName().equalsString(CLASS_INIT_NAME);
         method.withCode(
             out -> {
@@ -145,11 +159,38 @@ final class TaskWeaver implements TaskListener {
         case LineNumber it -> line = it.line();
         case NewObjectInstruction it when it.className().asSymbol().equals(FUTURE) -> newFutures++;
         case InvokeInstruction it when takesWork(it) -> addType(out);
+        case InvokeInstruction it when adopts && chains(it) -> adoptOperands(out, it);
         default -> {}
       }
       out.with(element);
       if (element instanceof InvokeInstruction it && endsMakingOfFuture(it) && adopts) {
-        out.invokestatic(HOOKS, "adopt", MethodTypeDesc.of(FUTURE, FUTURE));
+        adopt(out, FUTURE);
+      }
+    }
+
+    private static boolean chains(InvokeInstruction call) {
+      return ADOPTABLE.contains(call.owner().asSymbol())
+          && CHAINING.matcher(call.name().stringValue()).matches();
+    }
+
+    /** They may have been made anywhere. The arguments are set aside, to get at the receiver. */
+    private void adoptOperands(CodeBuilder out, InvokeInstruction call) {
+      List<ClassDesc> parameters = call.typeSymbol().parameterList();
+      for (int i = parameters.size() - 1; i >= 0; i--) {
+        adopt(out, parameters.get(i));
+        out.astore(freeSlot + i);
+      }
+      if (call.opcode() != Opcode.INVOKESTATIC && call.opcode() != Opcode.INVOKESPECIAL) {
+        adopt(out, call.owner().asSymbol());
+      }
+      for (int i = 0; i < parameters.size(); i++) {
+        out.aload(freeSlot + i);
+      }
+    }
+
+    private void adopt(CodeBuilder out, ClassDesc onStack) {
+      if (ADOPTABLE.contains(onStack)) {
+        out.invokestatic(HOOKS, "adopt", MethodTypeDesc.of(onStack, onStack));
         changed = true;
       }
     }

@@ -1,8 +1,10 @@
 package dev.tern.api.spi;
 
 import dev.tern.api.Tern;
+import java.util.Arrays;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 
 /** What the compiler has a game's classes call, so that a task's run knows what only it can see. */
 public final class TaskHooks {
@@ -34,9 +36,9 @@ public final class TaskHooks {
 
   private TaskHooks() {}
 
-  /** Stands in for a future that the JDK has just made. Within a task, its handlers are seen. */
+  /** Stands in for a future that the JDK has made. Within a task, its handlers are seen. */
   public static <T> CompletableFuture<T> adopt(CompletableFuture<T> plain) {
-    if (!RUNNING.isBound()) {
+    if (plain.getClass().getModule() != CompletableFuture.class.getModule() || !RUNNING.isBound()) {
       return plain;
     }
     CompletableFuture<T> own = RUNNING.get().newFuture();
@@ -45,6 +47,17 @@ public final class TaskHooks {
             (value, failure) ->
                 failure == null ? own.complete(value) : own.completeExceptionally(failure));
     return own;
+  }
+
+  public static <T> CompletionStage<T> adopt(CompletionStage<T> stage) {
+    return stage instanceof CompletableFuture<T> it ? adopt(it) : stage;
+  }
+
+  /** For those that {@code allOf} or {@code anyOf} is to join. */
+  public static CompletableFuture<?>[] adopt(CompletableFuture<?>[] futures) {
+    return RUNNING.isBound()
+        ? Arrays.stream(futures).map(TaskHooks::adopt).toArray(CompletableFuture<?>[]::new)
+        : futures;
   }
 
   /** Work that is passed on keeps the type that it had where it was written. */

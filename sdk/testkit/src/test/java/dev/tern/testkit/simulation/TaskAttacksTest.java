@@ -27,6 +27,7 @@ final class TaskAttacksTest {
   private static final String SHOP =
       """
       static final class Receipt { final String id; Receipt(String id) { this.id = id; } }
+      interface Kept { java.util.concurrent.CompletableFuture<?> DONE = java.util.concurrent.CompletableFuture.completedFuture(0); }
       String notes = "";
       @Update void note(String note) { notes += note + ";"; }
       @Update void agree() {}
@@ -93,7 +94,11 @@ final class TaskAttacksTest {
         "far.decline().runAfterBoth(far.agree().thenRun(() -> bug()), () -> {})",
         "{ var early = far.decline(); return self.agree().thenCompose(_ -> java.util.concurrent.CompletableFuture.allOf(early, far.agree().thenRun(() -> bug()))); }",
         "java.util.concurrent.CompletableFuture.allOf(far.decline(), java.util.concurrent.CompletableFuture.allOf(far.agree()).thenRun(() -> bug()))",
-        "java.util.concurrent.CompletableFuture.completedFuture(0).thenCompose(_ -> far.decline()).runAfterBoth(java.util.concurrent.CompletableFuture.completedFuture(0).thenRun(() -> bug()), () -> {})"
+        "java.util.concurrent.CompletableFuture.completedFuture(0).thenCompose(_ -> far.decline()).runAfterBoth(java.util.concurrent.CompletableFuture.completedFuture(0).thenRun(() -> bug()), () -> {})",
+        "far.decline().runAfterBoth(Kept.DONE.thenRun(() -> bug()), () -> {})",
+        "far.decline().runAfterBoth(java.util.concurrent.CompletableFuture.completedStage(0).thenRun(() -> bug()), () -> {})",
+        "far.decline().runAfterBoth(java.util.concurrent.CompletableFuture.failedStage(new IllegalStateException()), () -> {})",
+        "java.util.concurrent.CompletableFuture.allOf(far.decline(), java.util.Optional.of(new Error()).map(java.util.concurrent.CompletableFuture::failedFuture).get())"
       })
   void aBugBesideARejectionIsListed(String rest) {
     deploy("return self.note(\"take\").thenCompose(_ -> %s);".formatted(rest));
@@ -107,6 +112,7 @@ final class TaskAttacksTest {
   @ValueSource(
       strings = {
         "ALL(far.decline(), far.agree().thenRun(() -> bug()).exceptionally(_ -> null))",
+        "ALL(far.decline(), Kept.DONE.thenRun(() -> bug()).exceptionally(_ -> null))",
         "ALL(far.agree().thenRun(() -> bug())).exceptionally(_ -> null).thenCompose(_ -> far.decline())",
         "ALL(far.agree().thenRun(() -> bug()), far.decline()).exceptionally(_ -> { throw new Rejected(\"no\"); })"
       })
