@@ -32,6 +32,19 @@ A log's records expire after a week, a task is given up after half of that, and 
 - A restore strands most tasks that had heard from another actor. For sleepers that would be all of them, in every region. One that is not yet due has done nothing since its backup, so it goes on as a reminder does.
 - A retry policy is attempts and sleeps. Each failure is logged as a rejection, so the count outlasts a crash.
 
+## Awaiting a sleeper
+
+A task that awaited a sleeping one only repeated its call, so its log aged, and it was given up after three and a half days. Now a run that is told only "asleep" renews its log, as one does that sleeps with its mark,
+and tells its own callers the same. It keeps its mark and asks every 15 to 30 s. To put it away too, the sleeper would have to wake it by a letter, which is a new protocol for a restore to meet.
+
+Two limits are left, and each ends with the task listed as stuck. A call under an idempotency key of the task's own choice is held for only three and a half days.
+And its later updates bear the day on which it began, which a receiver refuses if it has had to forget an unreleased outcome of that day.
+
+## A build that removes a sleeping task
+
+`tern check` and `tern upgrade` saw only marks. They now also scan the headers of the task's type, by `asleep_in` on the path of exports. That takes as long as a list of its keys, and is done only for a build that removes a task.
+An index of sleepers would be quicker, but every move, restore and erasure would have to keep it. The scan can miss an actor that changes region while its page is read. That task is then listed as stuck when it wakes, until a build has its method again.
+
 ## The key
 
 To give each task a key beforehand, as the other two clients do, would send the tasks of a multi-instance actor to its owner's region, and put new tasks in doubt for 15 minutes after a restore.

@@ -77,6 +77,11 @@ public class Rogue {
         .thenCompose(_ -> RogueRef.of(context, to).add());
   }
 
+  @Task
+  public static CompletableFuture<Void> doze(TaskContext context) {
+    return context.sleep(Duration.ofDays(1)).thenRun(() -> {});
+  }
+
   /** Counts, and makes the mischief in blocking work. */
   @Task
   public static CompletableFuture<Long> workAside(TaskContext context, String how) {

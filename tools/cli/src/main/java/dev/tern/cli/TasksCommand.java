@@ -4,6 +4,7 @@ import dev.tern.local.LocalClusterException;
 import dev.tern.server.config.BadConfig;
 import dev.tern.server.sight.StatusJson;
 import dev.tern.server.sight.StuckTaskScan;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -24,6 +25,7 @@ import picocli.CommandLine.Spec;
         "List the tasks that are part done and cannot go on, or give one up. Exits with 3 if some could not be reached.",
     sortOptions = false)
 final class TasksCommand implements Callable<Integer> {
+  private static final String ASLEEP_IN = "asleep_in";
   private static final String PATH = "/v1/admin/tasks";
 
   @Parameters(index = "0", paramLabel = "ACTION", description = "list or drop.")
@@ -67,18 +69,53 @@ final class TasksCommand implements Callable<Integer> {
   static void requireEnded(List<String> removed, CallCommand.Where where, AuthorityOption authority)
       throws InterruptedException {
     for (String task : removed) {
-      NodeHttp http = LettersCommand.adminOf(where, authority);
-      byte[] body = LettersCommand.ask(http, "GET", "/v1/tasks?of=" + CallCommand.escape(task));
-      StuckTaskScan.Page page = StatusJson.read(body, StuckTaskScan.Page.class);
-      if (!page.tasks().isEmpty()) {
-        throw new BadConfig(
-            "The build lacks the task %s, which is half done for %s. Keep it until its runs have ended, or give up a stuck one with 'tern tasks drop'."
-                .formatted(task, LettersCommand.printable(page.tasks().getFirst().actor())));
+      requireNoneAwake(task, where, authority);
+      requireNoneAsleep(task, where, authority);
+      // One may have woken before the scan came to it.
+      requireNoneAwake(task, where, authority);
+    }
+  }
+
+  private static void requireNoneAwake(
+      String task, CallCommand.Where where, AuthorityOption authority) throws InterruptedException {
+    NodeHttp http = LettersCommand.adminOf(where, authority);
+    byte[] body = LettersCommand.ask(http, "GET", "/v1/tasks?of=" + CallCommand.escape(task));
+    StuckTaskScan.Page page = StatusJson.read(body, StuckTaskScan.Page.class);
+    if (!page.tasks().isEmpty()) {
+      throw new BadConfig(
+          "The build lacks the task %s, which is half done for %s. Keep it until its runs have ended, or give up a stuck one with 'tern tasks drop'."
+              .formatted(task, LettersCommand.printable(page.tasks().getFirst().actor())));
+    }
+    if (!page.unheard().isEmpty()) {
+      throw new BadConfig(
+          "The build lacks the task %s, and %s did not say whether it is half done there. Try again."
+              .formatted(task, String.join(", ", page.unheard())));
+    }
+  }
+
+  private static void requireNoneAsleep(
+      String task, CallCommand.Where where, AuthorityOption authority) throws InterruptedException {
+    String type = task.substring(0, task.lastIndexOf('.'));
+    String path = StateRequests.pathOf(type, ASLEEP_IN, task.substring(type.length() + 1));
+    try (StateRequests requests = new StateRequests(where, authority, Duration.ofMinutes(1))) {
+      for (String from = ""; from != null; ) {
+        var page = requests.get(path + from);
+        if (page.body().length > 0) {
+          String key = StateRequests.json(page).path("key").asText();
+          throw new BadConfig(
+              "The build lacks the task %s, which is asleep for %s/%s. Keep it until its runs have ended."
+                  .formatted(task, type, LettersCommand.printable(key)));
+        }
+        from =
+            page.headers()
+                .firstValue("Tern-Cursor")
+                .map(it -> "&cursor=" + CallCommand.escape(it))
+                .orElse(null);
       }
-      if (!page.unheard().isEmpty()) {
-        throw new BadConfig(
-            "The build lacks the task %s, and %s did not say whether it is half done there. Try again."
-                .formatted(task, String.join(", ", page.unheard())));
+    } catch (LocalClusterException e) {
+      // In a release that lacks the parameter, no task sleeps.
+      if (!String.valueOf(e.getMessage()).matches("(?s).*no parameter \\W+" + ASLEEP_IN + ".*")) {
+        throw e;
       }
     }
   }

@@ -15,8 +15,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A position is an id as the store's keys hold it, which begins with its length. So those actors
  * lie in one run for each length, between the actors of other types.
+ *
+ * @param asleepIn if not 0, only the actors whose headers hold a sleeping run of this task
  */
-public record ScanRange(int type, byte[] prefix, boolean states, byte[] from) {
+public record ScanRange(int type, byte[] prefix, boolean states, byte[] from, int asleepIn) {
   /** Each length that an id may have, as it is written, in the order of the store. */
   private static final List<byte[]> LENGTHS =
       IntStream.rangeClosed(Integer.BYTES, Integer.BYTES + Limits.KEY_BYTES)
@@ -24,17 +26,27 @@ public record ScanRange(int type, byte[] prefix, boolean states, byte[] from) {
           .sorted(Arrays::compareUnsigned)
           .toList();
 
+  public ScanRange(int type, byte[] prefix, boolean states, byte[] from) {
+    this(type, prefix, states, from, 0);
+  }
+
   public static byte[] positionOf(ActorId actor) {
     return new Output(actor.bytes().length + 2).writeBytes(actor.bytes()).toBytes();
   }
 
   public static ScanRange read(int type, byte[] arguments) {
     Input in = new Input(arguments);
-    return new ScanRange(type, in.readBytes(), in.readBoolean(), in.readBytes());
+    return new ScanRange(
+        type,
+        in.readBytes(),
+        in.readBoolean(),
+        in.readBytes(),
+        in.remaining() > 0 ? in.readInt() : 0);
   }
 
   byte[] toArguments() {
-    return new Output().writeBytes(prefix).writeBoolean(states).writeBytes(from).toBytes();
+    Output out = new Output().writeBytes(prefix).writeBoolean(states).writeBytes(from);
+    return (asleepIn == 0 ? out : out.writeInt(asleepIn)).toBytes();
   }
 
   public boolean includes(ActorId actor) {

@@ -95,17 +95,23 @@ public final class StateReader {
   /** A step that reads in fewer shards by {@code divisor}, though in at least one. */
   public CompletableFuture<ScanStep> scan(
       ActorType<?> type, String prefix, boolean states, @Nullable String cursor, int divisor) {
-    return scan(type, prefix, states, cursor, divisor, true)
+    return scan(type, prefix, states, cursor, divisor, true, 0)
         .thenApply(
             it ->
                 new ScanStep(
                     it.rows.stream().filter(ActorRow::exists).toList(), it.cursor, it.progress));
   }
 
+  /** As {@link #scan} without states, of the actors that keep a sleeping run of one task. */
+  public CompletableFuture<ScanStep> scanAsleep(
+      ActorType<?> type, String prefix, int task, @Nullable String cursor) {
+    return scan(type, prefix, false, cursor, 1, true, task);
+  }
+
   /** As {@link #scan}, with rows for the actors that are deleted or absent too, in whatever era. */
   CompletableFuture<ScanStep> scanWithDeleted(
       ActorType<?> type, String prefix, boolean states, @Nullable String cursor, int divisor) {
-    return scan(type, prefix, states, cursor, divisor, false);
+    return scan(type, prefix, states, cursor, divisor, false, 0);
   }
 
   private CompletableFuture<ScanStep> scan(
@@ -114,7 +120,8 @@ public final class StateReader {
       boolean states,
       @Nullable String cursor,
       int divisor,
-      boolean inOneEra) {
+      boolean inOneEra,
+      int asleepIn) {
     byte[] start = prefix.getBytes(StandardCharsets.UTF_8);
     byte[] scope = ActorId.of(type.id(), prefix).bytes();
     if (start.length > Limits.KEY_BYTES || !Utf8.canEncode(prefix)) {
@@ -132,7 +139,12 @@ public final class StateReader {
     List<CompletableFuture<ShardRows>> pages =
         at.open().stream()
             .limit(at.width())
-            .map(it -> read(type, it.shard(), new ScanRange(type.id(), start, states, it.from())))
+            .map(
+                it ->
+                    read(
+                        type,
+                        it.shard(),
+                        new ScanRange(type.id(), start, states, it.from(), asleepIn)))
             .toList();
     return whenAllEnd(pages).thenApply(_ -> join(at, pages, scope, inOneEra));
   }

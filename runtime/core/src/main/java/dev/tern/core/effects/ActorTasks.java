@@ -50,6 +50,10 @@ final class ActorTasks implements TaskStorage.Header {
     return it.name().startsWith(PREFIX);
   }
 
+  static int methodOf(Reminder sleeper) {
+    return new Input(sleeper.letter().arguments()).readInt();
+  }
+
   boolean isAsleep(CallId task) {
     return agenda.find(nameOf(task)) != null;
   }
@@ -90,7 +94,7 @@ final class ActorTasks implements TaskStorage.Header {
 
   /** Returns false if there is no room for the task yet. */
   boolean wakeIfRoom(Reminder due) {
-    boolean hasRoom = post.tasks().haveRoomFor(id, new Input(due.letter().arguments()).readInt());
+    boolean hasRoom = post.tasks().haveRoomFor(id, methodOf(due));
     if (hasRoom) {
       wake(due);
     }

@@ -23,11 +23,7 @@ public final class StoredLeases {
 
   /** Takes them out of what {@link ActorEffects#writeHeader} wrote. */
   public static byte[] in(Input header, boolean hasTrades) {
-    var _ = OwedEffects.read(header, hasTrades);
-    var _ = header.readList(DeadLetter::read);
-    new SenderPositions().read(header);
-    header.readVarLong();
-    return among(header.readList(Reminder::read));
+    return among(StoredReminders.in(header, hasTrades));
   }
 
   static byte[] among(Collection<Reminder> reminders) {

@@ -151,10 +151,13 @@ final class ShardScans {
     for (Store.Entry entry : page.entries()) {
       ActorId actor = StoreKeys.actorOf(entry.key());
       if (range.includes(actor)) {
-        rows.add(
-            OwnershipHeader.rowOrUnsettled(actor, entry.value())
-                .withStateIf(range.states())
-                .readIn(lineage));
+        ActorRow row =
+            range.asleepIn() == 0
+                ? OwnershipHeader.rowOrUnsettled(actor, entry.value())
+                : OwnershipHeader.rowIfAsleepIn(range.asleepIn(), actor, entry.value());
+        if (row != null) {
+          rows.add(row.withStateIf(range.states()).readIn(lineage));
+        }
         bytes += entry.sizeBytes();
       }
     }

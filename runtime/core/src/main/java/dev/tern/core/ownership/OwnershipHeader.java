@@ -7,6 +7,7 @@ import dev.tern.core.data.ActorRow;
 import dev.tern.core.directory.Location;
 import dev.tern.core.effects.OwedEffects;
 import dev.tern.core.effects.StoredLeases;
+import dev.tern.core.effects.StoredReminders;
 import dev.tern.core.sequencer.SequencerHeader;
 import dev.tern.core.state.LiveState;
 import dev.tern.core.state.StoredState;
@@ -91,6 +92,25 @@ public record OwnershipHeader(Standing standing, Location location) {
       return rowOf(actor, StoredState.load(stored));
     } catch (RuntimeException _) {
       return ActorRow.unsettled(actor);
+    }
+  }
+
+  /**
+   * A row with no state, or null unless a run of this task sleeps in the header. One that is
+   * damaged runs no task.
+   */
+  public static @Nullable ActorRow rowIfAsleepIn(int task, ActorId actor, byte[] stored) {
+    try {
+      if (!hasAffairs(stored)) {
+        return null;
+      }
+      return effectsIn(StoredState.load(stored).header(), StoredReminders::in)
+          .filter(it -> StoredReminders.holdSleeperOf(task, it))
+          // A task can sleep with an actor that has had no update.
+          .map(_ -> ActorRow.of(actor, Math.max(1, versionIn(stored)), false, StoredState.NO_BYTES))
+          .orElse(null);
+    } catch (RuntimeException _) {
+      return null;
     }
   }
 

@@ -88,6 +88,11 @@ final class OpenCalls {
                     : it.underWay() || it.state == State.PAUSED);
   }
 
+  /** Whether each call is a sleep, or that of a task which has said that it sleeps. */
+  boolean areAllAsleep() {
+    return !any(it -> !it.isSleep() && !UnfinishedTaskAnswers.ASLEEP.equals(it.failure));
+  }
+
   /** When the first sleep ends, if the code waits for nothing else. Otherwise at once. */
   long idleUntilMs() {
     return any(it -> !it.isSleep())

@@ -515,6 +515,11 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run, TimeLimits.Run {
     } else if (open.hasUnloggedResult() && open.worstFailure() != null) {
       // No later run could get this far, so this one keeps trying for as long as it may.
       open.all().forEach(it -> limits.tryAgain(it, sender::send));
+    } else if (open.areAllAsleep() && log.isCurrent()) {
+      // To wait for a sleeper is to sleep, and so it is for a task that awaits this one.
+      saveProgress();
+      log.renew();
+      closer.answer(UnfinishedTaskAnswers.ASLEEP, Cause.WAITING, "");
     } else if (open.worstFailure() instanceof TaskCall failed) {
       saveProgress();
       closer.answer(failed.whyHeldUp(), failed.trouble());

@@ -9,6 +9,7 @@ import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
+import dev.tern.api.spi.codec.Names;
 import dev.tern.core.data.ActorRow;
 import dev.tern.core.data.DropCountStep;
 import dev.tern.core.data.ErasureStep;
@@ -89,9 +90,19 @@ final class DataRoutes {
       String form = target.choice("state", List.of("true", "false", "stored"));
       return within(actors, () -> one(type, key, form));
     }
+    String prefix = target.parameters().getOrDefault("prefix", "");
+    if (target.parameters().get("asleep_in") instanceof String task) {
+      target.allowOnly(List.of("prefix", "cursor", "asleep_in"));
+      StateJson json = json(type, false);
+      return within(
+          pages,
+          () ->
+              reader
+                  .scanAsleep(type, prefix, Names.hash(task), target.parameters().get("cursor"))
+                  .thenApplyAsync(step -> page(step, json.lines(step.rows()))));
+    }
     boolean states = target.choice("state", List.of("true", "false")).equals("true");
     target.allowOnly(List.of("prefix", "cursor", "state"));
-    String prefix = target.parameters().getOrDefault("prefix", "");
     return within(
         pages,
         () ->

@@ -56,6 +56,7 @@ final class ServerTasksTest {
             .thenApply(_ -> "rested");
       }
       @Task static FUTURE<Void> awaitNap(TaskContext it) { return ShopRef.of(it, "bo").nap().thenCompose(self(it)::note); }
+      @Task static FUTURE<Void> awaitAwait(TaskContext it) { return ShopRef.of(it, "cy").awaitNap().thenCompose(_ -> self(it).note("too")); }
       @Task static FUTURE<Void> race(TaskContext it) {
         return it.blocking(bank(it)).applyToEither(it.sleep(Duration.ofSeconds(40)).thenApply(_ -> "late"), said -> said)
             .thenCompose(self(it)::note);
@@ -201,6 +202,22 @@ final class ServerTasksTest {
     call("ana", "awaitNap");
 
     assertEndsWith("ana", "rested;");
+    assertThat(notes("far")).isEqualTo("before;after;");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void andSoMayAThirdForDays(Instances kind) {
+    deploy(kind, 10 * 86_400);
+    call("ana", "awaitAwait");
+
+    for (int day = 0; day < 10; day += 2) {
+      scenario.world.leapMs(2 * 86_400_000L);
+      scenario.world.runForMs(100_000);
+    }
+
+    assertEndsWith("ana", "too;");
+    assertThat(notes("cy")).isEqualTo("rested;");
     assertThat(notes("far")).isEqualTo("before;after;");
   }
 

@@ -25,6 +25,7 @@ class StuckTasksIT {
       HttpEntrance abroad = cluster.http(cluster.local().regions().getLast()).getFirst();
       until("ana", () -> rogues.http().call("Rogue/ana/add"), Reply::served);
       until("cy", () -> abroad.call("Rogue/cy/add"), Reply::served);
+      assertThat(abroad.call("Rogue/ed/doze").inDoubt()).isTrue();
       assertThat(rogues.http().call("Rogue/ana/relay", "bo", service.toString()).inDoubt())
           .isTrue();
       assertThat(abroad.call("Rogue/cy/relay", "di", service.toString()).inDoubt()).isTrue();
@@ -32,7 +33,7 @@ class StuckTasksIT {
       String listed = awaitStuck(cluster, 2);
       assertThat(listed).contains("Rogue/ana/relay [\"bo\",", "blocking work keeps failing");
       assertThat(cluster.attempt("status").output()).contains("Stuck tasks in virginia: 1");
-      String check = "check --app " + buildWithRelayRenamed(folder);
+      String check = "check --app " + buildWithout("relay", folder);
       assertThat(cluster.attempt(check).output()).contains("Rogue.relay, which is half done");
 
       String id =
@@ -56,14 +57,17 @@ class StuckTasksIT {
       assertThat(admitted.exitCode()).isEqualTo(3);
       assertThat(admitted.output())
           .contains("drops the task Rogue.relay", "A node would admit it", "call Rogue.relay");
+      assertThat(cluster.attempt("check --app " + buildWithout("doze", folder)).output())
+          .contains("Rogue.doze, which is asleep for Rogue/ed");
     }
   }
 
-  private static Path buildWithRelayRenamed(Path folder) throws IOException {
+  private static Path buildWithout(String task, Path parent) throws IOException {
+    Path folder = Files.createDirectory(parent.resolve(task));
     var arguments = new ArrayList<>(List.of("-proc:full", "-d", folder + "/classes"));
     try (var sources = Files.newDirectoryStream(RogueCluster.SOURCES)) {
       for (Path source : sources) {
-        String renamed = Files.readString(source).replace(" relay(", " passOn(");
+        String renamed = Files.readString(source).replace(" " + task + "(", " renamed(");
         arguments.add(Files.writeString(folder.resolve(source.getFileName()), renamed).toString());
       }
     }

@@ -1,0 +1,24 @@
+package dev.tern.core.effects;
+
+import dev.tern.api.spi.Input;
+import dev.tern.core.state.Effect.Reminder;
+import java.util.List;
+
+/** The reminders of an actor that is not loaded. */
+public final class StoredReminders {
+  private StoredReminders() {}
+
+  /** Takes them out of what {@link ActorEffects#writeHeader} wrote. */
+  public static List<Reminder> in(Input header, boolean hasTrades) {
+    var _ = OwedEffects.read(header, hasTrades);
+    var _ = header.readList(DeadLetter::read);
+    new SenderPositions().read(header);
+    header.readVarLong();
+    return header.readList(Reminder::read);
+  }
+
+  public static boolean holdSleeperOf(int task, List<Reminder> reminders) {
+    return reminders.stream()
+        .anyMatch(it -> ActorTasks.isSleeper(it) && ActorTasks.methodOf(it) == task);
+  }
+}
