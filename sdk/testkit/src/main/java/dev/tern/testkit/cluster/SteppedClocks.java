@@ -12,9 +12,25 @@ public final class SteppedClocks {
 
   private SteppedClocks() {}
 
-  /** Steps every node's clock past all that it has shown, and waits until that is believed. */
+  /** Steps every node's clock far past all that it has shown, and waits until that is believed. */
   public static void putAhead(SimCluster cluster) {
-    cluster.nodes().forEach(node -> node.process().stepWallClock(LEAP_MS));
+    step(cluster, LEAP_MS);
+  }
+
+  /** The same, by just so much that none is behind a time which any node has shown. */
+  public static void catchUp(SimCluster cluster) {
+    long behindMs =
+        cluster.nodes().stream()
+            .mapToLong(it -> it.process().behindFurthestClockMs())
+            .max()
+            .orElse(0);
+    if (behindMs > 0) {
+      step(cluster, behindMs);
+    }
+  }
+
+  private static void step(SimCluster cluster, long byMs) {
+    cluster.nodes().forEach(node -> node.process().stepWallClock(byMs));
     if (tooFewClocksAreLeft(cluster)) {
       cluster.world().runForMs(RegionClock.MEDIAN_KEPT_MS);
     }

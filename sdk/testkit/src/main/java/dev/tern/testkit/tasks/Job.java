@@ -73,6 +73,11 @@ public record Job(long id, String path, List<Branch> branches) {
     return has(Kind.GAMBLE) || (has(Kind.LOOK_UP_OBJECT) && reason.contains("could not hold"));
   }
 
+  /** If an update orders it, whether that is by way of a reminder. */
+  boolean isOrderedForLater() {
+    return id % 2 != 0;
+  }
+
   boolean sleeps() {
     return has(Kind.SLEEP) || has(Kind.RETRY);
   }

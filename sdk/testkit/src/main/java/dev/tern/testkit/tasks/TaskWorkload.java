@@ -6,7 +6,6 @@ import dev.tern.api.View;
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
-import dev.tern.core.call.CallDates;
 import dev.tern.core.schema.Catalog;
 import dev.tern.core.task.StuckTask;
 import dev.tern.testkit.cluster.SimClient;
@@ -56,11 +55,6 @@ public final class TaskWorkload {
     Submitted(Job job, Request request) {
       this.job = job;
       this.request = request;
-    }
-
-    /** A key that was made for a task bears the date of its call, which a clock can leap past. */
-    boolean hasOutlivedItsKey() {
-      return keyWasMade && CallDates.TOO_OLD.equals(last);
     }
 
     boolean keyed() {
@@ -119,25 +113,43 @@ public final class TaskWorkload {
    */
   public void audit(boolean clocksStepped) {
     if (clocksStepped) {
-      awaitEndsWithoutCallers(it -> !it.ordered && !it.job.sleeps());
-      SteppedClocks.putAhead(cluster);
+      awaitEndsWithoutCallers(
+          it -> !it.job.sleeps() && !(it.ordered && it.job.isOrderedForLater()));
+      startByMadeKeys();
+      SteppedClocks.catchUp(cluster);
     }
     awaitEndsWithoutCallers(_ -> true);
-    List<Submitted> open = new ArrayList<>(jobs.stream().filter(Submitted::keyed).toList());
-    for (Submitted it : List.copyOf(open)) {
-      insist(it.request, answer -> settles(it, answer) && open.remove(it));
-    }
-    if (!world.runUntil(open::isEmpty, PATIENCE_MS)) {
-      throw new Violation(
-          "TasksFinish", open.getFirst().job + " is still answered " + open.getFirst().last);
-    }
+    repeat(Submitted::keyed, _ -> false);
     Set<String> redone = cluster.catalog().services().get(OutsideWorld.class).redone();
     if (!redone.isEmpty()) {
       throw new Violation(
           "TaskRunsOnce", "the work of " + redone + " was done after its result was posted");
     }
     Map<Long, List<Posting>> byJob = postingsByJob();
-    jobs.forEach(it -> check(it, byJob.getOrDefault(it.job.id(), List.of()), clocksStepped));
+    jobs.forEach(it -> check(it, byJob.getOrDefault(it.job.id(), List.of())));
+  }
+
+  /**
+   * A key that was made for a task bears the date of its call, which the clocks are to leap past.
+   */
+  private void startByMadeKeys() {
+    Set<Long> begun = postingsByJob().keySet();
+    repeat(
+        it -> it.keyWasMade && !begun.contains(it.job.id()),
+        answer ->
+            answer instanceof Answer.InDoubt it && it.reason().startsWith("the task is asleep"));
+  }
+
+  /** Repeats some jobs' calls, each until it is settled or its answer is enough. */
+  private void repeat(Predicate<Submitted> which, Predicate<Answer> enough) {
+    List<Submitted> open = new ArrayList<>(jobs.stream().filter(which).toList());
+    for (Submitted it : List.copyOf(open)) {
+      insist(it.request, answer -> (settles(it, answer) || enough.test(answer)) && open.remove(it));
+    }
+    if (!world.runUntil(open::isEmpty, PATIENCE_MS)) {
+      throw new Violation(
+          "TasksFinish", open.getFirst().job + " is still answered " + open.getFirst().last);
+    }
   }
 
   private void awaitEndsWithoutCallers(Predicate<Submitted> which) {
@@ -182,7 +194,7 @@ public final class TaskWorkload {
     return byJob;
   }
 
-  private void check(Submitted it, List<Posting> found, boolean clocksStepped) {
+  private void check(Submitted it, List<Posting> found) {
     for (Posting posting : found) {
       long times = found.stream().filter(other -> other.step().equals(posting.step())).count();
       if (times > (posting.step().endsWith("=") ? 2 : 1)) {
@@ -201,10 +213,8 @@ public final class TaskWorkload {
       }
     }
     boolean finished = it.last instanceof Answer.Confirmed;
-    boolean neverRan = clocksStepped && it.hasOutlivedItsKey() && found.isEmpty();
     if (it.keyed()
         && !finished
-        && !neverRan
         && !(it.last instanceof Answer.InDoubt doubt && it.job.mayStayPartDone(doubt.reason()))) {
       throw new Violation("TasksFinish", it.job + " was answered " + it.last);
     }
@@ -277,8 +287,7 @@ public final class TaskWorkload {
     }
     return switch (answer) {
       case Answer.Refused _ -> false;
-      case Answer.InDoubt doubt ->
-          doubt.reason().startsWith("the task is part done") || it.hasOutlivedItsKey();
+      case Answer.InDoubt doubt -> doubt.reason().startsWith("the task is part done");
       default -> true;
     };
   }

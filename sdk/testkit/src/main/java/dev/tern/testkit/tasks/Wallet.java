@@ -43,10 +43,10 @@ public class Wallet {
             ? SharedWalletRef.to(wallet).work(job)
             : WalletRef.to(wallet).work(job);
     Letter letter = job.id() % 3 == 0 ? WalletRef.to(wallet).decline().orElse(work) : work;
-    if (job.id() % 2 == 0) {
-      context.send(letter);
-    } else {
+    if (job.isOrderedForLater()) {
       context.remind("job " + job.id(), Duration.ofMillis(500), letter);
+    } else {
+      context.send(letter);
     }
   }
 

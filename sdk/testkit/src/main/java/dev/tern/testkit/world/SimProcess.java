@@ -17,9 +17,6 @@ public final class SimProcess {
     STORE
   }
 
-  /** One of the {@link World#counters}. */
-  public static final String CLOCK_STEPPED = "clock: stepped";
-
   private static final long WALL_ORIGIN_MS = 1_800_000_000_000L;
   private static final long MAX_BLOCKING_NANOS = 100 * World.MS;
   private static final long MAX_TIMER_LAG_NANOS = 200_000;
@@ -119,8 +116,15 @@ public final class SimProcess {
   }
 
   public void stepWallClock(long ms) {
-    world.count(CLOCK_STEPPED);
     wallStepMs += ms;
+    if (role == Role.NODE) {
+      world.furthestWallStepMs = Math.max(world.furthestWallStepMs, wallStepMs);
+    }
+  }
+
+  /** By how much its wall clock is behind the furthest that any node's has been put ahead. */
+  public long behindFurthestClockMs() {
+    return world.furthestWallStepMs - wallStepMs;
   }
 
   public Loop newLoop() {

@@ -55,6 +55,10 @@ public final class World {
   private final SplittableRandom random;
   private final SplittableRandom ids;
   private final Map<String, Long> counters = new TreeMap<>();
+
+  /** The most by which a node's wall clock has been ahead. */
+  long furthestWallStepMs;
+
   private final boolean growing;
   private long nextGrowthMs;
   private @Nullable Consumer<String> trace;

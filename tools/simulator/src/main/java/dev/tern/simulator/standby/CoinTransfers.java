@@ -7,7 +7,6 @@ import dev.tern.testkit.cluster.SteppedClocks;
 import dev.tern.testkit.economy.CoinJarRef;
 import dev.tern.testkit.economy.CoinJarType;
 import dev.tern.testkit.economy.NoticeBoardRef;
-import dev.tern.testkit.world.SimProcess;
 import dev.tern.testkit.world.World;
 import java.util.Collections;
 import java.util.List;
@@ -105,9 +104,8 @@ final class CoinTransfers {
   /** Waits until a restored cluster has each transfer whole or not at all, and all of these. */
   void audit(StandbyCluster restored, Set<Integer> owed) {
     // A pledge's sleep may have been dated by a clock that was hours ahead.
-    if (world.counters().containsKey(SimProcess.CLOCK_STEPPED)
-        && !awaitWhole(restored, owed, pledged).isEmpty()) {
-      SteppedClocks.putAhead(restored.cluster);
+    if (!awaitWhole(restored, owed, pledged).isEmpty()) {
+      SteppedClocks.catchUp(restored.cluster);
     }
     awaitWhole(restored, owed, Set.of());
   }
