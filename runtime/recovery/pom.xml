@@ -19,5 +19,10 @@
       <artifactId>tern-testkit</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>dev.tern</groupId>
+      <artifactId>tern-parts</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -18,8 +18,16 @@ public class BoardPartition {
   /** The entries on both sides of one, and how many come before that. */
   public record Window(int before, List<Ranking.Entry> entries) {}
 
+  /** How many scores are told at a time, in a recount. */
+  private static final int PAGE = 1000;
+
   private Ranking scores = new Ranking();
   private ScoreChanges untold = ScoreChanges.none();
+  private int round;
+  private long checksum;
+
+  /** The first entry that a recount has yet to come to. */
+  private Optional<Ranking.Entry> uncounted = Optional.empty();
 
   /** Returns his best score. */
   @Update
@@ -32,7 +40,7 @@ public class BoardPartition {
       return best.get();
     }
     scores.put(player, score);
-    changed(context, new ScoreChanges(List.of(score), best.stream().toList()));
+    changed(context, player, List.of(score), best.stream().toList());
     return score;
   }
 
@@ -40,18 +48,41 @@ public class BoardPartition {
   public void remove(UpdateContext context, String player) {
     if (scores.scoreOf(player).orElse(null) instanceof Long best) {
       scores.remove(player);
-      changed(context, new ScoreChanges(List.of(), List.of(best)));
+      changed(context, player, List.of(), List.of(best));
     }
+  }
+
+  /** For another round than its own, it tells all its scores again. */
+  @Internal
+  @Update
+  public void report(UpdateContext context, int asked) {
+    if (asked != round) {
+      round = asked;
+      checksum = 0;
+      untold = ScoreChanges.none();
+      uncounted = Optional.of(Partitions.TOP);
+    }
+    passOn(context);
   }
 
   @Internal
   @Update
   public void passOn(UpdateContext context) {
-    if (!untold.isEmpty()) {
-      String board = context.key().substring(0, context.key().lastIndexOf('.'));
-      context.send(BoardCollectorRef.to(board).collect(untold));
-      untold = ScoreChanges.none();
+    if (uncounted.isPresent()) {
+      List<Ranking.Entry> page =
+          scores.range(Partitions.placeOf(uncounted.get(), scores), PAGE + 1);
+      page.stream().limit(PAGE).forEach(it -> untold.added().add(it.score()));
+      uncounted = page.stream().skip(PAGE).findFirst();
     }
+    if (uncounted.isPresent()) {
+      ScoreChanges.passOnSoon(context, BoardPartitionRef.self().passOn());
+    }
+    checksum += untold.checksum();
+    int number = Integer.parseInt(context.key().substring(context.key().lastIndexOf('.') + 1));
+    context.send(
+        BoardCollector.above(context)
+            .collect(number, new ScoreReport(round, untold, checksum, uncounted.isEmpty())));
+    untold = ScoreChanges.none();
   }
 
   @Query
@@ -71,8 +102,20 @@ public class BoardPartition {
     return new Window(place, scores.range(first, place - first + Partitions.checkedRows(from)));
   }
 
-  private void changed(UpdateContext context, ScoreChanges change) {
-    if (untold.hold(change, context, BoardPartitionRef.self().passOn())) {
+  private List<Long> counted(String player, List<Long> ofHis) {
+    return uncounted.isEmpty()
+        ? ofHis
+        : ofHis.stream()
+            .filter(
+                it ->
+                    Partitions.BEST_FIRST.compare(new Ranking.Entry(player, it), uncounted.get())
+                        < 0)
+            .toList();
+  }
+
+  private void changed(UpdateContext context, String player, List<Long> added, List<Long> removed) {
+    ScoreChanges change = new ScoreChanges(counted(player, added), counted(player, removed));
+    if (!change.isEmpty() && untold.hold(change, context, BoardPartitionRef.self().passOn())) {
       passOn(context);
     }
   }

@@ -5,9 +5,11 @@ import dev.tern.api.Instances;
 import dev.tern.api.Internal;
 import dev.tern.api.Query;
 import dev.tern.api.Update;
+import dev.tern.api.UpdateContext;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -25,9 +27,28 @@ public class BoardTally {
   /** How many players come before each block of scores. */
   private int[] beforeBlock = {0};
 
+  private int round;
+  private long checksum;
+  private boolean isWhole = true;
+
   @Internal
   @Update
-  public void count(ScoreChanges changes) {
+  public void count(UpdateContext context, ScoreReport report) {
+    if (report.round() != round) {
+      round = report.round();
+      checksum = 0;
+      scores = new long[0];
+      counts = new int[0];
+    }
+    merge(report.changes());
+    checksum += report.changes().checksum();
+    isWhole = report.isWhole() && checksum == report.checksum();
+    if (checksum != report.checksum()) {
+      context.send(BoardCollector.above(context).tallyDisagrees(round));
+    }
+  }
+
+  private void merge(ScoreChanges changes) {
     SortedMap<Long, Integer> net = new TreeMap<>(Comparator.reverseOrder());
     changes.added().forEach(it -> net.merge(it, 1, Integer::sum));
     changes.removed().forEach(it -> net.merge(it, -1, Integer::sum));
@@ -56,14 +77,15 @@ public class BoardTally {
     sumBlocks();
   }
 
+  /** Empty during a recount. */
   @Query
-  public int countAbove(long score) {
+  public Optional<Integer> countAbove(long score) {
     int place = placeOf(score);
     int above = beforeBlock[place / BLOCK];
     for (int i = place / BLOCK * BLOCK; i < place; i++) {
       above += counts[i];
     }
-    return above;
+    return isWhole ? Optional.of(above) : Optional.empty();
   }
 
   private void sumBlocks() {

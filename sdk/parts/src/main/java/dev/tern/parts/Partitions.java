@@ -18,6 +18,9 @@ final class Partitions {
       Comparator.comparing(Ranking.Entry::score, Comparator.reverseOrder())
           .thenComparing(it -> it.name().getBytes(UTF_8), Arrays::compareUnsigned);
 
+  /** No entry comes before this. */
+  static final Ranking.Entry TOP = new Ranking.Entry("", Long.MAX_VALUE);
+
   private static final int MOST_ROWS = 1000;
 
   private Partitions() {}

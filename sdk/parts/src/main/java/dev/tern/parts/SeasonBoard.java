@@ -21,7 +21,7 @@ import java.util.function.Function;
  */
 @Hosts({BoardPartition.class, BoardCollector.class, BoardTally.class})
 public record SeasonBoard(String name, Instant closes) {
-  private static final int PARTITIONS = 256;
+  static final int PARTITIONS = 256;
 
   /** A player's place on the board. */
   public record Row(int rank, String player, long score) {}
@@ -61,7 +61,7 @@ public record SeasonBoard(String name, Instant closes) {
 
   /** Up to a thousand. It asks every partition. */
   public CompletableFuture<List<Row>> top(Tern tern, int count) {
-    return rowsAround(tern, new Ranking.Entry("", Long.MAX_VALUE), 0, count);
+    return rowsAround(tern, Partitions.TOP, 0, count);
   }
 
   /** The player, with so many on each side, or nothing. It asks every partition twice. */
@@ -83,7 +83,17 @@ public record SeasonBoard(String name, Instant closes) {
   private CompletableFuture<Row> rowOf(Tern tern, String player, long score) {
     return Partitions.askAll(
             BoardTally.COUNT, it -> BoardTallyRef.of(tern, name + "." + it).countAbove(score))
+        .thenCompose(
+            counts ->
+                counts.contains(Optional.empty())
+                    ? countsAbove(tern, score)
+                    : CompletableFuture.completedFuture(
+                        counts.stream().map(Optional::get).toList()))
         .thenApply(counts -> new Row(1 + sum(counts), player, score));
+  }
+
+  private CompletableFuture<List<Integer>> countsAbove(Tern tern, long score) {
+    return Partitions.askAll(PARTITIONS, it -> partition(tern, it).countAbove(score));
   }
 
   private CompletableFuture<List<Row>> rowsAround(
@@ -113,8 +123,7 @@ public record SeasonBoard(String name, Instant closes) {
     CompletableFuture<List<Integer>> above =
         skipped == 0 || entries.isEmpty()
             ? CompletableFuture.completedFuture(List.of())
-            : Partitions.askAll(
-                PARTITIONS, it -> partition(tern, it).countAbove(entries.getFirst().score()));
+            : countsAbove(tern, entries.getFirst().score());
     return above.thenApply(
         counts -> {
           List<Row> rows = new ArrayList<>();

@@ -19,6 +19,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.ServiceLoader;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -214,6 +215,40 @@ final class GamePartsTest {
           .isEqualTo(rows.subList(Math.max(0, at - 3), Math.min(rows.size(), at + 4)));
     }
     assertThat(board.around(west, "p7", 3).join()).isEmpty();
+  }
+
+  /** One partition has several pages, and its scores change on both sides of the recount. */
+  @Test
+  void ranksStayRightWhileABoardIsCountedAfresh() {
+    SeasonBoard board = new SeasonBoard("s2", Instant.MAX);
+    List<String> players =
+        IntStream.iterate(0, it -> it + 1)
+            .mapToObj(it -> "p" + it)
+            .filter(it -> Partitions.of(it.hashCode(), SeasonBoard.PARTITIONS) == 0)
+            .limit(2500)
+            .toList();
+    IntStream.range(0, players.size())
+        .mapToObj(
+            it -> BoardPartitionRef.of(west, "s2.0").post(players.get(it), it / 2, Instant.MAX))
+        .toList()
+        .forEach(CompletableFuture::join);
+    tern.advance(Duration.ofSeconds(3));
+
+    BoardCollectorRef.of(west, "s2").recount().join();
+    BoardTallyRef tally = BoardTallyRef.of(west, "s2.0");
+    tern.advance(Duration.ofMillis(300));
+    assertThat(tally.countAbove(0).join()).isEmpty();
+    board.remove(west, players.get(2499)).join();
+    board.remove(west, players.get(2)).join();
+    assertThat(board.post(west, players.get(3), 9999).join().rank()).isOne();
+    assertThat(board.rowOf(west, players.get(0)).join().orElseThrow().rank()).isEqualTo(2497);
+    tern.advance(Duration.ofSeconds(4));
+
+    assertThat(
+            IntStream.range(0, BoardTally.COUNT)
+                .map(it -> BoardTallyRef.of(west, "s2." + it).countAbove(0).join().orElseThrow())
+                .sum())
+        .isEqualTo(2496);
   }
 
   @Test
