@@ -6,7 +6,7 @@ thresholds were chosen and not measured.
 
 ## Whom to ban
 
-Banning the actor lets one player close a lobby, and banning the method lets him close the game. So the caller is banned first, and a wider ban needs many different callers.
+Banning the actor lets one player close a lobby, and banning the method lets him close the game. So the caller is banned first, and only leaks that have ended nodes earn a wider ban.
 A host did not know the caller of an HTTP call or of a forwarded one, and the id of a keyed call is different each time. So a node that passes a call on now names its caller
 in it. A name that a client gives is ignored. A call with no token carries nothing more than before, unless it is forwarded.
 
@@ -26,7 +26,23 @@ The same name divides the room for dead letters. Refusing a player at 64 KiB is 
 
 A ban refuses an offender's new calls, and never destroys work that was accepted. Accepted work has to be run, so the way to bound its stops is to accept no more of it:
 a player whose letters are stopped may cause no new ones. What has cost a node must not run again, and waits in its place.
-A ban that one player can bring on others either only paces them, or lapses.
+
+## A throttle in place of wide bans
+
+Stops by five players on one actor, or sixteen on as many, earned a ban on "any player". It was stored, told to every host and listed for the operator, and for ten minutes it refused everybody's calls of the method for 100 ms after each stop. Likewise for "any letter", and for a service on every actor.
+
+| option | verdict |
+| --- | --- |
+| Ban only the one caller | Not built. A bug that all players meet would cost each of them three stops, and fill every loop. |
+| Rest the method after any two stops in a row | Dropped before it ran. Two players could have had others refused, where it had taken five. |
+| **Each loop throttles by what it has just seen** | Chosen. |
+
+`StopThrottle` acts only while a method's stops come within a second of each other, and five callers have been stopped in it on that loop. One that speaks for many counts once for each actor. If the last two stops were one caller's, only he rests. Nothing is stored or sent, and the bans of that kind that an earlier release stored are dropped.
+The simulated bounds of ten stops a second hold as they did. No real node was measured under such a crowd.
+
+One widening stays. Once the leaks of five players have ended nodes through one actor, or those of sixteen through as many, the method is closed to all: a throttle cannot bound what costs a node each time.
+
+We first had one stop bring back any ban that had just lapsed. That kept others' letters waiting behind a leaker's for ten minutes more, so it does not hold for bans on letters.
 
 ## Where bans are kept
 
@@ -47,6 +63,6 @@ That also showed that a ban which stops at copies had earned could make a sequen
 
 ## What is left
 
-- Players behind a service cannot be told apart. One who controls 5 actors that send letters can slow the letters of one method of an actor.
+- Players behind a service cannot be told apart. One who controls 5 actors that send letters can slow the letters of one method on a loop, while their stops come in a row.
 - A stop cannot be traced to its arguments or to the state. So a player who calls another's spoiled actor three times is banned too, for ten minutes.
 - A run that costs the only host of a region is not recorded, because the keeper is on that host.

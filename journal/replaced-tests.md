@@ -11,7 +11,6 @@ The first three were changed after they had failed. The first two were new, and 
 | --- | --- | --- |
 | The audits of sleeping tasks, `TaskWorkload` and `CoinTransfers` | In seeds whose clocks stepped, they put the clocks 30 days ahead before they wait. A sleep may rightly be late by the step, which is up to an hour. But one that is days late now passes, and so does a task that a plain letter should have started at once. It still caught [E9401](bugs/E9401-a-sleeper-missed-a-step-of-the-clock.md). | Leap by no more than the seed's steps. Wait first for the jobs that a letter starts, as for those that a caller does. |
 | `TasksFinish` | That leap outdates the key which a task in doubt was given, so "made so long ago" is accepted if the job posted nothing. In those seeds nothing shows that such a key can still start its task. | Repeat those keys before the leap, and delete the excuse. |
-| The load of the bench's sockets | After a run was void, each lane dials at most 500 times a second, which softens the storm after a gateway's death. Players also watch a query with no payload and no clock. So figures are not comparable with earlier ones, though rooms add load and checks. | More generators in place of the pacing, and a run of the old query beside the new. |
 
 The four checks that this page called looser at `814d4ef0d` are all strict again: `RoomAudit`, `DirectoryCheckClient`, the seeds of `rollbacks`, and the job `LOOK_UP_OBJECT`.
 So is `ReceiptWorkload`, which threw a socket away after its one update. The socket now reads, at its verdict and again within 5 s, and is held to the version that it was told.

@@ -1,5 +1,7 @@
 # E13. One player had a method banned for good through others' calls
 
+**Fixed.** No ban widens any more, unless leaks have ended nodes: [a throttle has replaced that](../quarantine.md#a-throttle-in-place-of-wide-bans).
+
 **Showed** A player gave 16 actors a state on which `earn` is stopped, and 16 honest players each sent one of them gold. An hour later, every player was still refused `earn` on every actor.
 
 **Cause** `StopReportLog` blames the caller even if the state is at fault, and widened 16 such stops to the whole type. No ban ended by itself.
@@ -18,6 +20,5 @@ A method is closed to all, for ten minutes, only once its leaks have ended nodes
 
 **Since then** Five players could still close a method of one lobby to everybody, for ten minutes at a time. That ban now only paces too, and a player who goes on being stopped there is banned only there.
 `QuarantineTest` has a case for each, and both fail without the change.
-To drop the paces as well, and throttle only those who have been stopped, was weighed and not built. A bug that all players meet would then cost 10 ms for each player, and fill every loop.
 
-**Test of what is left** `QuarantineTest#aPlayerCannotGoOnCausingStopsByWaitingForThat` is expected to fail.
+A player who waited for his ban to lapse had three more stops. One now brings it back, if it comes within ten minutes. `QuarantineTest#aPlayerCannotGoOnCausingStopsByWaitingForThat` was expected to fail, and passes.

@@ -10,9 +10,9 @@
 
 **Fix** A copy holds its calls, in order, through a pause of up to 20 ms (`HeldCalls`). A longer one follows only repeated stops of the actor's loading or saving, when no call could run, and still refuses.
 
-**Left** While a method is under a wide ban, its calls are refused in the same words for 100 ms after each stop (`Quarantine`). To hold those too was rejected: a copy serves its calls in order, so each rogue call in the queue would keep all the actor's other calls waiting for that long.
+**Left** While a method's stops come in a row on one loop, after five callers have had some there, its calls are refused in the same words for 100 ms after each stop (`StopThrottle`). A wide ban used to do so after any stop, for ten minutes. To hold those too was rejected: a copy serves its calls in order, so each rogue call in the queue would keep all the actor's other calls waiting for that long.
 `./tern promises runaway` may show it, though its one run since the fix did not.
 
 **Test** `ExceptionsAtCopiesTest#theCallsBehindOneThatIsStoppedAreServed`.
 
-**Test of what is left** `QuarantineTest#underSuchABanACutOffRegionRefusesNoSoundUpdate` is marked as expected to fail.
+**Test of what is left** `QuarantineTest#norWhileManyPlayersAreStoppedInARow` is marked as expected to fail.

@@ -10,6 +10,8 @@ import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimCluster;
 import dev.tern.testkit.cluster.SimRegion;
 import dev.tern.testkit.cluster.Wiring;
+import dev.tern.testkit.rooms.MultiRoomRef;
+import dev.tern.testkit.rooms.MultiRoomType;
 import dev.tern.testkit.world.World;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -21,11 +23,15 @@ import org.junit.jupiter.api.Test;
 final class WatchedFailoverTest {
   private static final int PLAYERS = 3000;
   private static final int ROOM_SIZE = 50;
+  private static final int LOBBIES = 60;
 
   private final World world = new World(1);
   private final SimCluster cluster =
-      new SimCluster(world, new Catalog(List.of(InnType.INSTANCE)), Wiring.DIRECT);
+      new SimCluster(
+          world, new Catalog(List.of(InnType.INSTANCE, MultiRoomType.INSTANCE)), Wiring.DIRECT);
   private final SimRegion west = cluster.start(new RegionShape("west", 3, 1, 1, 1 << 28));
+  private final SimRegion east = cluster.start(new RegionShape("east", 1, 1, 1, 1 << 28));
+  private final SimClient abroad = east.connect(CallerSettings.defaults());
   private final SimClient gateway = west.connect(CallerSettings.defaults());
   private final long[] gold = new long[PLAYERS];
   private final long[] shown = new long[PLAYERS];
@@ -33,6 +39,10 @@ final class WatchedFailoverTest {
   @Test
   void callsAreServedAndWatchesCatchUp() {
     assertThat(cluster.awaitReady(10_000)).isTrue();
+    world.runForMs(3000);
+    for (int i = 0; i < LOBBIES; i++) {
+      abroad.caller().call(MultiRoomRef.Requests.touch("lobby" + i), _ -> {});
+    }
     for (int i = 0; i < PLAYERS; i++) {
       join(i);
       world.runForMs(1);
@@ -40,14 +50,34 @@ final class WatchedFailoverTest {
     world.runForMs(5000);
     west.nodes().forEach(it -> it.process().starve(60_000, 130_000));
 
+    List<List<Answer>> underWay = updateLobbies();
     west.nodes().getLast().crash();
     play(20_000);
+    assertThat(underWay)
+        .filteredOn(it -> !it.isEmpty() && it.getFirst() instanceof Answer.Tentative)
+        .isNotEmpty()
+        .allMatch(it -> it.size() == 2, "has had its verdict");
     List<Answer> later = play(5000);
     world.runForMs(5000);
 
     assertThat(later).hasSize(1000).hasOnlyElementsOfType(Answer.Confirmed.class);
     Arrays.setAll(gold, i -> Math.max(0, gold[i] - shown[i]));
     assertThat(gold).as("what no watch has shown").containsOnly(0);
+  }
+
+  /** Returns each update's answers, as soon as all have had their first. */
+  private List<List<Answer>> updateLobbies() {
+    cluster.links().delayByMs(100);
+    List<List<Answer>> calls = new ArrayList<>();
+    for (int i = 0; i < LOBBIES; i++) {
+      List<Answer> answers = new ArrayList<>();
+      calls.add(answers);
+      gateway
+          .caller()
+          .call(MultiRoomRef.Requests.touch("lobby" + i).withIdempotencyKey("k" + i), answers::add);
+    }
+    assertThat(world.runUntil(() -> calls.stream().noneMatch(List::isEmpty), 2000)).isTrue();
+    return calls;
   }
 
   private void join(int player) {
