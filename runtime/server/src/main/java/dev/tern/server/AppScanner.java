@@ -2,13 +2,16 @@ package dev.tern.server;
 
 import dev.tern.api.Interceptor;
 import dev.tern.api.Services;
+import dev.tern.api.Settings;
 import dev.tern.api.spi.ActorType;
+import dev.tern.api.spi.JarsFirst;
 import dev.tern.api.spi.codec.CompoundCodec;
 import dev.tern.core.schema.Catalog;
 import dev.tern.core.schema.ClientContract;
 import dev.tern.core.schema.Schema;
 import dev.tern.core.schema.SchemaHistory;
 import dev.tern.server.config.BadConfig;
+import dev.tern.server.config.NodeConfig;
 import dev.tern.server.guard.WeavingLoader;
 import java.io.IOException;
 import java.net.MalformedURLException;
@@ -18,7 +21,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.Enumeration;
 import java.util.List;
 import java.util.ServiceConfigurationError;
 import java.util.ServiceLoader;
@@ -29,25 +31,29 @@ public final class AppScanner {
   private AppScanner() {}
 
   /** For a program that may use the actors on its class path itself, so those get no checks. */
-  static Catalog load(List<Path> apps) {
-    return loadWoven(apps, List.of());
+  static Catalog load(NodeConfig config) {
+    return loadWoven(config, List.of());
   }
 
   /** For a process that is only a node. */
-  static Catalog loadAllWoven(List<Path> apps) {
-    return loadWoven(apps, WeavingLoader.applicationOnClassPath());
+  static Catalog loadAllWoven(NodeConfig config) {
+    return loadWoven(config, WeavingLoader.applicationOnClassPath());
   }
 
-  private static Catalog loadWoven(List<Path> apps, List<URL> onClassPath) {
+  private static Catalog loadWoven(NodeConfig config, List<URL> onClassPath) {
+    List<Path> apps = config.host().apps();
     List<URL> jars = apps.stream().map(AppScanner::url).toList();
     // Never closed: actors load classes from it for as long as the process runs.
-    return load(apps, new WeavingLoader(jars, onClassPath, AppScanner.class.getClassLoader()));
+    return load(
+        apps,
+        new WeavingLoader(jars, onClassPath, AppScanner.class.getClassLoader()),
+        config.app());
   }
 
   /** As a node would load these jars, but leaving out whatever actors the class path has. */
   public static Catalog loadOnly(List<Path> apps) {
-    ClassLoader loader = new JarsFirst(apps);
-    return load(apps, loader);
+    ClassLoader loader = jarsFirst(apps);
+    return load(apps, loader, Settings.NONE);
   }
 
   /** What these jars store. None of their services or interceptors is started. */
@@ -60,7 +66,7 @@ public final class AppScanner {
   }
 
   private static <T> T describe(List<Path> apps, Function<List<ActorType<?>>, T> description) {
-    try (URLClassLoader loader = new JarsFirst(apps)) {
+    try (URLClassLoader loader = jarsFirst(apps)) {
       return description.apply(types(apps, loader));
     } catch (ServiceConfigurationError | LinkageError | IOException e) {
       throw new BadConfig("cannot load the actors in " + apps + " (" + e + ")", e);
@@ -69,7 +75,7 @@ public final class AppScanner {
 
   /** Throws {@link BadConfig} if these jars lack a class that their actors need. */
   public static void requireComplete(List<Path> apps) {
-    try (URLClassLoader loader = new JarsFirst(apps)) {
+    try (URLClassLoader loader = jarsFirst(apps)) {
       MissingClasses.requireNone(loader);
       types(apps, loader).forEach(AppScanner::requireThisRelease);
     } catch (ServiceConfigurationError | LinkageError | IOException e) {
@@ -84,7 +90,7 @@ public final class AppScanner {
    * @throws BadConfig if a value cannot be recorded
    */
   static List<String> tryAddedValues(List<Path> apps, SchemaHistory withBuild) {
-    try (URLClassLoader loader = new JarsFirst(apps)) {
+    try (URLClassLoader loader = jarsFirst(apps)) {
       List<String> untried = new ArrayList<>();
       SchemaHistory history = withBuild;
       for (ActorType<?> type : types(apps, loader)) {
@@ -136,7 +142,7 @@ public final class AppScanner {
     }
   }
 
-  private static Catalog load(List<Path> apps, ClassLoader loader) {
+  private static Catalog load(List<Path> apps, ClassLoader loader, Settings settings) {
     try {
       List<ActorType<?>> types = types(apps, loader);
       types.forEach(AppScanner::requireThisRelease);
@@ -145,7 +151,7 @@ public final class AppScanner {
               .sorted(Comparator.comparing(it -> it.type().getName()))
               .map(ServiceLoader.Provider::get)
               .toList();
-      return new Catalog(types, interceptors, Services.discoveredBy(loader));
+      return new Catalog(types, interceptors, Services.discoveredBy(loader, settings));
     } catch (ServiceConfigurationError | LinkageError | IllegalArgumentException e) {
       throw new BadConfig(
           "cannot load the actors ("
@@ -167,27 +173,8 @@ public final class AppScanner {
   }
 
   /** The class path may hold another build of the same classes, as it does of the sample's. */
-  private static final class JarsFirst extends URLClassLoader {
-    JarsFirst(List<Path> apps) {
-      super(
-          apps.stream().map(AppScanner::url).toArray(URL[]::new),
-          AppScanner.class.getClassLoader());
-    }
-
-    @Override
-    public Enumeration<URL> getResources(String name) throws IOException {
-      return findResources(name);
-    }
-
-    @Override
-    protected Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
-      if (name.startsWith("dev.tern.api.")
-          || findResource(name.replace('.', '/') + ".class") == null) {
-        return super.loadClass(name, resolve);
-      }
-      synchronized (getClassLoadingLock(name)) {
-        return findLoadedClass(name) instanceof Class<?> loaded ? loaded : findClass(name);
-      }
-    }
+  private static URLClassLoader jarsFirst(List<Path> apps) {
+    apps.forEach(AppScanner::url);
+    return new JarsFirst(apps, AppScanner.class.getClassLoader());
   }
 }

@@ -81,6 +81,7 @@ record GuestSettings(GuestId id, Topology.Region region, NodeConfig holder, bool
         holder.limits(),
         holder.fence(),
         holder.standby(),
+        holder.app(),
         holder.security());
   }
 

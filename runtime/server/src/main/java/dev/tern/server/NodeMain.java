@@ -11,6 +11,7 @@ import dev.tern.server.guard.OutOfMemoryExit;
 import dev.tern.server.guard.Watchdog;
 import dev.tern.server.rehearsal.Rehearsals;
 import dev.tern.server.security.NodeAuthentication;
+import dev.tern.server.sight.GameMetrics;
 import dev.tern.server.sight.JsonLogs;
 import java.io.File;
 import java.io.IOException;
@@ -79,8 +80,9 @@ public final class NodeMain {
         JsonLogs.start(config);
       }
       OutOfMemoryExit.install();
+      GameMetrics.collect();
       Thread rehearsals = Rehearsals.prepare(config);
-      TernNode node = TernNode.start(config, AppScanner.loadAllWoven(config.host().apps()));
+      TernNode node = TernNode.start(config, AppScanner.loadAllWoven(config));
       Watchdog.whenUnstoppable(node::condemn);
       OutOfMemoryExit.beforeEnding(node::blameLeak);
       Watchdog.whenSuspected(node::suspect);
@@ -142,7 +144,7 @@ public final class NodeMain {
    */
   public static String check(Path configFile) {
     NodeConfig config = ConfigFile.read(configFile);
-    Catalog catalog = AppScanner.loadAllWoven(config.host().apps());
+    Catalog catalog = AppScanner.loadAllWoven(config);
     new NodeAuthentication(config, catalog).close();
     return "%s is valid: node %s of region %s in cluster %s, hosting %s."
         .formatted(

@@ -60,7 +60,7 @@ public final class TernNode implements AutoCloseable {
    * @throws BadConfig if the node cannot run as configured
    */
   public static TernNode start(NodeConfig config) {
-    return start(config, AppScanner.load(config.host().apps()));
+    return start(config, AppScanner.load(config));
   }
 
   /** Starts a node with exactly these actors. */

@@ -7,6 +7,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.tern.server.Loopback.Reply;
 import dev.tern.server.config.BadConfig;
 import dev.tern.server.config.NodeConfig;
+import dev.tern.server.sight.GameMetrics;
+import io.micrometer.core.instrument.Metrics;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
@@ -193,7 +195,12 @@ class TernNodeTest {
     assertThat(
             status.at("/region/hosts").valueStream().mapToInt(it -> it.get("shards").asInt()).sum())
         .isEqualTo(1024);
+    GameMetrics.collect();
+    Metrics.counter("game.purchases", "item", "oil").increment(3);
+    Metrics.counter("tern.forged").increment();
     assertThat(Loopback.get(http(0), "/metrics").text())
+        .contains("game_purchases_total{item=\"oil\"} 3")
+        .doesNotContain("tern_forged")
         .contains("tern_host_commit_total{", "tern_replica_caught_up{", "jvm_memory_used_bytes")
         .contains("tern_sent_bytes_total{peer_region=\"east\"}");
     assertThat(Loopback.post(http(0), "/v1/admin/region/leave", "").text()).contains("last region");

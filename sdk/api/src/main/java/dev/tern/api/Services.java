@@ -20,7 +20,12 @@ public interface Services {
    * registered for {@link java.util.ServiceLoader}, or else by its own public constructor.
    */
   static Services discoveredBy(ClassLoader loader) {
-    return new DiscoveredServices(loader);
+    return discoveredBy(loader, Settings.NONE);
+  }
+
+  /** The same. A class that has a public constructor which takes the settings is made by that. */
+  static Services discoveredBy(ClassLoader loader, Settings settings) {
+    return new DiscoveredServices(loader, settings);
   }
 
   /**

@@ -21,6 +21,7 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -52,6 +53,14 @@ final class ExportCommand implements Callable<Integer> {
   @Option(names = "--prefix", paramLabel = "TEXT", description = "Only the keys that begin so.")
   String prefix = "";
 
+  @Option(
+      names = "--where",
+      paramLabel = "CONDITION",
+      description =
+          "Only the states that meet it, as in 'gold>1000' or 'items.OIL=2'. It may be repeated.",
+      converter = ToFilter.class)
+  List<StateFilter> filters = new ArrayList<>();
+
   @Option(names = "--no-state", description = "List only keys and versions.")
   boolean noState;
 
@@ -66,11 +75,22 @@ final class ExportCommand implements Callable<Integer> {
 
   @Spec CommandSpec command;
 
+  static final class ToFilter implements ITypeConverter<StateFilter> {
+    @Override
+    public StateFilter convert(String text) {
+      return StateFilter.parse(text);
+    }
+  }
+
   @Override
   public Integer call() throws InterruptedException {
     if ((where == null) == (backup == null) || (backup == null && !apps.isEmpty())) {
       throw new ParameterException(
           command.commandLine(), "Give one of --dir, --url and --from. Only --from takes --app.");
+    }
+    if (noState && !filters.isEmpty()) {
+      throw new ParameterException(
+          command.commandLine(), "--where reads the states, so leave out --no-state.");
     }
     try (ExportProgress output = new ExportProgress(cursor, quiet)) {
       if (where != null) {
@@ -99,7 +119,7 @@ final class ExportCommand implements Callable<Integer> {
                     () ->
                         new LocalClusterException(
                             "The answer lacks Tern's headers. Is that a node?"));
-        output.write(page.body(), next, Double.parseDouble(progress));
+        output.write(StateFilter.keep(filters, page.body()), next, Double.parseDouble(progress));
       } while (next != null);
     } catch (LocalClusterException e) {
       if (String.valueOf(e.getMessage()).contains(StateReader.WENT_BACK)) {
@@ -132,7 +152,7 @@ final class ExportCommand implements Callable<Integer> {
             "'%s' is shown without its part of a trade that an absent region decides.%n",
             held.key());
       }
-      byte[] lines = json.lines(reader.rows(shard++, range));
+      byte[] lines = StateFilter.keep(filters, json.lines(reader.rows(shard++, range)));
       output.write(
           lines, shard < Limits.SHARDS ? scope + shard : null, (double) shard / Limits.SHARDS);
     }

@@ -65,7 +65,7 @@ final class SecureOptions {
     }
     if (!settings.isEmpty()) {
       throw new LocalClusterException(
-          "%s also has %s, and --rules takes only [[security.rules]]. Mend the spelling, or move the rest to each node's node.toml."
+          "%s also has %s, and --rules takes only [[security.rules]]. Mend the spelling, or take that out."
               .formatted(rules, String.join(", ", settings.keySet())));
     }
     return found;

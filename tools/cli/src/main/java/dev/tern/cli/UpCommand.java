@@ -107,6 +107,12 @@ final class UpCommand extends ClusterCommand implements Runnable {
           "Keep a standby of each region in another, for 'tern promote' (default: with three regions or more).")
   @Nullable Boolean standby;
 
+  @Option(
+      names = "--setting",
+      paramLabel = "NAME=VALUE",
+      description = "One of the game's own settings, as in a node's table [app].")
+  Map<String, String> appSettings = new HashMap<>();
+
   @Mixin SecureOptions security = new SecureOptions();
 
   @Option(
@@ -220,8 +226,10 @@ final class UpCommand extends ClusterCommand implements Runnable {
       throw new LocalClusterException(
           dir + " holds a cluster that is not secured. Use a new folder for --secure.");
     }
-    if (security.rules != null) {
-      say(dir + " keeps the rules that it was founded with. Use a new folder for others.");
+    if (security.rules != null || !appSettings.isEmpty()) {
+      say(
+          dir
+              + " keeps the rules and settings that it was founded with. Use a new folder for others.");
     }
     if (!apps.isEmpty()) {
       cluster.replaceApps(apps);
@@ -290,6 +298,7 @@ final class UpCommand extends ClusterCommand implements Runnable {
     if (!sources.isEmpty()) {
       settings.putAll(RestoreCommand.settingsAfter(sources));
     }
+    appSettings.forEach((name, value) -> settings.put("app." + name, value));
     if (!origins.isEmpty()) {
       settings.put("network.allowed_origins", origins);
     }

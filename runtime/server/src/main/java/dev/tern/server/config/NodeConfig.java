@@ -1,5 +1,6 @@
 package dev.tern.server.config;
 
+import dev.tern.api.Settings;
 import dev.tern.core.port.Address;
 import dev.tern.store.raft.config.StoreSettings;
 import dev.tern.transport.RateLimits;
@@ -25,6 +26,7 @@ public record NodeConfig(
     RateLimits limits,
     FenceConfig fence,
     StandbyConfig standby,
+    Settings app,
     @Nullable SecurityConfig security) {
 
   /** What a node does. Every node also answers HTTP. */
@@ -70,6 +72,7 @@ public record NodeConfig(
             readLimits(settings),
             FenceConfig.read(settings, base),
             StandbyConfig.read(settings, store),
+            Settings.of(settings.table("app")),
             security);
     settings.rejectUnknown();
     config.checkRoles();
@@ -128,6 +131,7 @@ public record NodeConfig(
         limits,
         fence,
         standby,
+        app,
         security);
   }
 

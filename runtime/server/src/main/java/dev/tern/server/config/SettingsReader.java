@@ -108,6 +108,19 @@ final class SettingsReader {
     return values.containsKey(key);
   }
 
+  /** All that a table holds, by the rest of each key. */
+  Map<String, Object> table(String name) {
+    Map<String, Object> table = new TreeMap<>();
+    values.forEach(
+        (key, value) -> {
+          if (key.startsWith(name + ".")) {
+            known.add(key);
+            table.put(key.substring(name.length() + 1), value);
+          }
+        });
+    return table;
+  }
+
   boolean hasTable(String name) {
     return values.keySet().stream().anyMatch(key -> key.startsWith(name + "."));
   }

@@ -113,6 +113,7 @@ public final class NodeMetrics implements AutoCloseable {
     this.traffic = traffic;
     this.region = Tags.of("region", subject.config().region());
     this.durations = new DurationMetrics(subject.config().region());
+    registry.config().meterFilter(new MetricHelp());
     registry.getPrometheusRegistry().register(durations);
     List.<MeterBinder>of(
             collections,
@@ -186,7 +187,7 @@ public final class NodeMetrics implements AutoCloseable {
         List.of(await(subject.waitingFor().get())),
         _ -> region.and("node", subject.config().name()),
         waits -> waits.isEmpty() ? 1 : 0);
-    return registry.scrape();
+    return registry.scrape() + GameMetrics.scrape();
   }
 
   private void addHost(MetricsHistory recorder) {

@@ -3,6 +3,7 @@ package dev.tern.testkit.junit;
 import dev.tern.api.Services;
 import dev.tern.api.Tern;
 import dev.tern.api.spi.ActorType;
+import dev.tern.api.spi.JarsFirst;
 import dev.tern.core.caller.CallerSettings;
 import dev.tern.core.directory.Standby;
 import dev.tern.core.schema.Catalog;
@@ -13,6 +14,7 @@ import dev.tern.testkit.cluster.SimRegion;
 import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.world.SimLinks;
 import dev.tern.testkit.world.World;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -50,16 +52,11 @@ public final class SimulatedTern implements AutoCloseable {
   private final List<SimLinks.Cut> cuts = new ArrayList<>();
   private boolean running;
   private long pausedUntilMs;
+  private long upgrades;
 
   /** Starts a cluster that hosts every actor on the class path. */
   public SimulatedTern(List<String> regions, int nodes, long seed) {
-    this(
-        regions,
-        nodes,
-        seed,
-        ServiceLoader.load(ActorType.class).stream()
-            .<ActorType<?>>map(ServiceLoader.Provider::get)
-            .toList());
+    this(regions, nodes, seed, actorsOf(Thread.currentThread().getContextClassLoader()));
   }
 
   /** Starts a cluster that hosts exactly these actors. */
@@ -74,16 +71,57 @@ public final class SimulatedTern implements AutoCloseable {
       throw new IllegalArgumentException("a cluster needs at least one region of one node");
     }
     world = new World(seed);
-    cluster =
-        new SimCluster(
-            world,
-            new Catalog(actors.stream().map(replays::recording).toList(), List.of(), services),
-            Wiring.DIRECT);
+    cluster = new SimCluster(world, catalogOf(actors, services), Wiring.DIRECT);
     for (String name : regions) {
       SimRegion region = cluster.start(new RegionShape(name, nodes, 1, 1, HOST_MEMORY_BYTES));
       clients.put(name, new SimulatedClient(this, region.connect(CallerSettings.defaults())));
     }
     settle();
+  }
+
+  /**
+   * Starts a cluster on the actors and services of a jar or a folder, to try an {@link #upgrade}.
+   */
+  public static SimulatedTern ofEarlierBuild(
+      Path build, List<String> regions, int nodes, long seed) {
+    ClassLoader loader = new JarsFirst(List.of(build), SimulatedTern.class.getClassLoader());
+    List<ActorType<?>> actors = actorsOf(loader);
+    if (actors.isEmpty()) {
+      throw new IllegalArgumentException(
+          "there are no actors in " + build.toAbsolutePath() + "; check the path");
+    }
+    return new SimulatedTern(regions, nodes, seed, actors, Services.discoveredBy(loader));
+  }
+
+  /** Deploys every actor on the class path. */
+  public void upgrade() {
+    ClassLoader loader = Thread.currentThread().getContextClassLoader();
+    upgrade(actorsOf(loader), Services.discoveredBy(loader));
+  }
+
+  /** Restarts one node after another on these actors. It fails if a node refuses the build. */
+  public void upgrade(List<ActorType<?>> actors, Services services) {
+    cluster.deploy(catalogOf(actors, services), ++upgrades);
+    for (SimNode node : List.copyOf(cluster.nodes())) {
+      node.stop();
+      require(() -> !node.process().alive(), node.name() + " has not stopped");
+      node.start();
+      require(() -> node.ready() || !node.refusal().isEmpty(), node.name() + " is not ready");
+      if (!node.refusal().isEmpty()) {
+        throw new AssertionError(node.name() + " refuses the build. " + node.refusal());
+      }
+    }
+    advance(SETTLING);
+  }
+
+  private static List<ActorType<?>> actorsOf(ClassLoader loader) {
+    return ServiceLoader.load(ActorType.class, loader).stream()
+        .<ActorType<?>>map(ServiceLoader.Provider::get)
+        .toList();
+  }
+
+  private Catalog catalogOf(List<ActorType<?>> actors, Services services) {
+    return new Catalog(actors.stream().map(replays::recording).toList(), List.of(), services);
   }
 
   /** A client in a region. Joining one of its futures runs the cluster until that is done. */

@@ -1,5 +1,6 @@
 package dev.tern.testkit.junit;
 
+import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.extension.AfterEachCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
@@ -24,7 +25,12 @@ final class TernExtension implements ParameterResolver, AfterEachCallback {
       TernTest test =
           AnnotationSupport.findAnnotation(context.getRequiredTestMethod(), TernTest.class)
               .orElseThrow();
-      tern = new SimulatedTern(List.of(test.regions()), test.nodes(), test.seed());
+      List<String> regions = List.of(test.regions());
+      tern =
+          test.earlierBuild().isEmpty()
+              ? new SimulatedTern(regions, test.nodes(), test.seed())
+              : SimulatedTern.ofEarlierBuild(
+                  Path.of(test.earlierBuild()), regions, test.nodes(), test.seed());
       context.getStore(OURS).put(OURS, tern);
     }
     return tern;

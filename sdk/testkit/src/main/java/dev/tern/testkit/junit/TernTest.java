@@ -24,4 +24,10 @@ public @interface TernTest {
 
   /** Decides every delay and draw. Another seed gives another interleaving. */
   long seed() default 1;
+
+  /**
+   * The path of a jar or a folder of classes that the cluster begins with. It hosts the class
+   * path's actors only after {@link SimulatedTern#upgrade}.
+   */
+  String earlierBuild() default "";
 }

@@ -91,6 +91,8 @@ class ExportIT {
     assertThat(lines).map(it -> it.split("\"", -1)[3]).containsExactlyInAnyOrderElementsOf(KEYS);
     assertThat(printed("export Player --quiet --no-state --prefix p29"))
         .isEqualTo("{\"key\":\"p29\",\"version\":1}\n");
+    assertThat(printed("export Player --quiet --prefix p29 --where gold=105")).hasLineCount(1);
+    assertThat(printed("export Player --quiet --prefix p29 --where gold>105")).isEmpty();
 
     String backup = folder.resolve("backup").toString();
     cluster.run("backup --to " + backup);

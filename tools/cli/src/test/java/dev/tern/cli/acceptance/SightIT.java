@@ -36,6 +36,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -234,6 +235,13 @@ class SightIT {
         .map(it -> it.substring(3))
         .containsExactlyElementsOf(AlertRules.names());
     assertThat(served).as("labels are bounded, so no key is among them").doesNotContain("\"ana\"");
+    assertThat(served.lines().filter(it -> it.startsWith("# HELP")))
+        .isNotEmpty()
+        .allMatch(it -> it.matches("# HELP \\S+ \\S.*"));
+    String dashboard = Files.readString(Path.of("../..", "deploy", "grafana", "tern.json"));
+    assertThat(Pattern.compile("tern_\\w+").matcher(dashboard).results())
+        .isNotEmpty()
+        .allSatisfy(name -> assertThat(served).contains("\n" + name.group() + "{"));
   }
 
   @Test
