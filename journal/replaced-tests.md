@@ -55,7 +55,7 @@ The five are unchanged. `docs/promises.md` passed its limits to `docs/limits.md`
 
 | promise | what it gave up |
 | --- | --- |
-| A build with a `@Survives` method can be promoted throughout | Not while its holders lack disk. A region that is destroyed then is restored from its standby's copy, and loses its unmarked updates since. It bought the end of [T9001](bugs/T9001-verdicts-stop-while-standby-and-spare-lack-disk.md). |
+| A build with a `@Survives` method can be promoted throughout | Not while its holders lack disk. A region that is destroyed then is restored from its standby's copy, and loses its unmarked updates since. It bought the end of [T9001](bugs/T9001-verdicts-stop-while-standby-and-spare-lack-disk.md). **Taken back since,** for it [could lose marked updates too](bugs/R9501-giving-up-full-holders-dropped-marked-updates.md). |
 | A verdict can be learned for a week | For 20 minutes, if the key was pooled. The gateway decides that, and not the player. |
 | Only a silent or throttled watcher looks dead | So does one whose node is starved. That was added after the bench had seen such leaves. |
 | A backlog is throttled from 2.5 s after a heal | It may first be as old as the cut made it. Fewer updates are refused, and verdicts may be later. |
@@ -87,7 +87,7 @@ A seed takes another path once the code has moved, so a later pass proves little
 | seeds, or find | what became of it |
 | --- | --- |
 | `calls` 73154 | **Open:** [M9401](bugs/M9401-a-pooled-update-gets-a-second-deadline.md). |
-| `calls` 793133550825 | **Open:** [T9401](bugs/T9401-failures-that-were-not-mended.md), which also has four failures on real processes. |
+| `calls` 793133550825 | The check was wrong: [T9401](bugs/T9401-failures-that-were-not-mended.md), which also has four failures on real processes. |
 | `calls` 702341667970, 702341668009 | Fixed in `10a63d3f8`: E9401. |
 | `calls` 452896300691, 471249365352, 896835357631; `receipts` 24019477887 | Fixed in `ee62c5375`. Questions to a silent witness had buried a link. |
 | `calls` 471249365144 | Fixed in the link's window, under which a state of 40 kB had taken four round trips. |

@@ -275,9 +275,9 @@ public final class StandbyKeeper {
   }
 
   /**
-   * Whether holders are to be given up for lack of disk, even if a method is marked. That does not
-   * pass by itself, and would stop all that leaves the region, its witnesses' answers too. The
-   * standby keeps its copy meanwhile.
+   * Whether holders are to be given up for lack of disk. That does not pass by itself, and would
+   * stop all that leaves the region, its witnesses' answers too. The standby keeps its copy
+   * meanwhile. But a new term empties the spare, which alone may hold a confirmed marked update.
    */
   private boolean isOutOfRoom(HolderChoice choice, boolean stalls) {
     Standby plan = choice.plan();
@@ -293,8 +293,11 @@ public final class StandbyKeeper {
                         && choice.standbyRoom() != DiskRoom.AMPLE));
     // A region that is cut off must not give them up as it heals.
     boolean inTouch = cluster.links().stream().anyMatch(it -> it.answeredWithin(IN_REACH_FOR_MS));
+    boolean keepsMarked = anyMarked && plan.phase() == Phase.READY;
     outOfRoomSinceMs =
-        lacks && inTouch ? Math.min(outOfRoomSinceMs, loop.millis()) : Long.MAX_VALUE;
+        lacks && inTouch && !keepsMarked
+            ? Math.min(outOfRoomSinceMs, loop.millis())
+            : Long.MAX_VALUE;
     return outOfRoomSinceMs < loop.millis() - EXCUSED_AFTER_MS;
   }
 
@@ -375,7 +378,8 @@ public final class StandbyKeeper {
           : choice.third();
     }
     if ((stranded || choice.standbyIsFull() || any(StandbyKeeper::isOverdue))
-        && choice.mayTakeCopy(choice.third())) {
+        && (choice.mayTakeCopy(choice.third())
+            || (isGone(choice, plan.region()) && isGone(choice, plan.spare())))) {
       return choice.third();
     }
     // A promotion needs the spare too.
@@ -384,6 +388,11 @@ public final class StandbyKeeper {
             && (!choice.eligible(plan.spare())
                 || (!choice.willDo(plan.spare()) && choice.third() != 0 && keepsUp));
     return spareMustGo || (plan.successor() != 0 && !keepsUp) ? plan.region() : 0;
+  }
+
+  /** Whether a holder has long been silent, and not for lack of room. */
+  private boolean isGone(HolderChoice choice, int holder) {
+    return !choice.willDo(holder) && rooms.of(holder) != DiskRoom.SHORT;
   }
 
   private Standby succeeded(HolderChoice choice) {

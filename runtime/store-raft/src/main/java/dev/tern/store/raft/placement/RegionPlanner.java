@@ -214,13 +214,17 @@ public final class RegionPlanner {
   }
 
   private void tidy(List<Address> usable) {
-    for (PlacementPlan plan : healthyPlans()) {
+    // A group takes nothing that is shipped while any of its members is short of room.
+    Comparator<PlacementPlan> stoppedFirst =
+        Comparator.comparing(plan -> plan.wanted().stream().noneMatch(this::isShort));
+    Comparator<Address> leavesFirst =
+        Comparator.comparing(this::isShort).thenComparingInt(this::load).reversed();
+    for (PlacementPlan plan : healthyPlans().stream().sorted(stoppedFirst).toList()) {
       List<Address> members = plan.view().members();
       if (members.size() == 1) {
         continue; // If its new home crashed in mid-move, only an operator could restart the group.
       }
-      for (Address member :
-          members.stream().sorted(Comparator.comparingInt(this::load).reversed()).toList()) {
+      for (Address member : members.stream().sorted(leavesFirst).toList()) {
         List<Address> rest = without(members, member);
         long crowding = sharingZone(member, rest);
         Predicate<Address> better =
@@ -297,7 +301,7 @@ public final class RegionPlanner {
         .min(
             Comparator.comparing((Address node) -> !allowed.test(node))
                 .thenComparingLong(node -> sharingZone(node, members))
-                .thenComparing(node -> roster.share(node).room() == DiskRoom.SHORT)
+                .thenComparing(this::isShort)
                 .thenComparingInt(this::load))
         .map(node -> Stream.concat(members.stream(), Stream.of(node)).toList());
   }
@@ -338,6 +342,10 @@ public final class RegionPlanner {
     return here == DiskRoom.SHORT
         ? there == DiskRoom.AMPLE
         : there.compareTo(here) <= 0 && load(node) + 1 < load(member);
+  }
+
+  private boolean isShort(Address node) {
+    return roster.share(node).room() == DiskRoom.SHORT;
   }
 
   private int load(Address node) {

@@ -294,6 +294,20 @@ class RegionPlannerTest {
   }
 
   @Test
+  void aDiskThatIsShortIsLeftBeforeReplicasAreEvenedOut() {
+    found(6, 4);
+    IntStream.range(6, 12).mapToObj(RegionPlannerTest::node).forEach(live::add);
+    shares.put(node(5), new DiskShare(0, DiskRoom.SHORT));
+
+    for (int second = 0; second < 30 && moves < 2; second++) {
+      runSeconds(1);
+    }
+
+    assertThat(moves).isEqualTo(2);
+    assertThat(groups).noneMatch(it -> it.members().contains(node(5).address()));
+  }
+
+  @Test
   void guestsAreOfferedTheNodesThatRunOnceAllHaveHadTimeToReport() {
     found(6, 2);
     draining.add(node(4));
