@@ -1,6 +1,6 @@
-# T9401. A seed that still fails, and four failures that were not traced
+# T9401. A seed that failed, and four failures that were not traced
 
-**Open.**
+**The seed is mended:** its check was wrong. The other four are open.
 
 ## The seed
 
@@ -8,9 +8,9 @@ On `b59900c72`: `./tern sim --seed 793133550825 --kind calls --trace`. It fails 
 
 The region has one node. Its store goes away at 2,942 ms and starts cold, which ends the shard's epoch. Further outages keep the shard from its next fence for 13 s.
 The check excuses a shard that has to be loaded again, but looks for its fence only up to 4 s after the outages that overlap the call. So by the trace this is a refusal of the kind of [M11](M11-no-store-no-cold-copies.md), which the check does not recognise.
-Why the first attempt had no answer in the 0.6 s before the epoch ended was not traced.
+The first attempt had no answer in the 0.6 s before the host heard of that, because a region of one node has no neighbour to hold an update, and its answer waits up to 0.9 s for one. Both are as documented.
 
-**Left to try** Trace that. Then have the check take the end of an epoch from the cold start itself, which needs no wider bound.
+**Fix** The check takes the end of an epoch from the cold start itself, if that was in the call's region and before its answer. No bound is wider. `InvariantTest#aColdStartExcusesOnlyItsOwnRegionAndOnlyOnceItHasHappened` holds it to that.
 
 ## Seen once on real processes
 

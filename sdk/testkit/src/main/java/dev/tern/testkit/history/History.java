@@ -21,6 +21,7 @@ public record History(
     Map<String, String> heirs,
     NavigableSet<Long> twinsSentNanos,
     List<EpochGrant> grants,
+    List<StoreRestart> restarts,
     List<LinkStall> stalls,
     Strains strains) {
 

@@ -9,6 +9,7 @@ import dev.tern.testkit.history.History;
 import dev.tern.testkit.history.Intent;
 import dev.tern.testkit.history.ObservedAnswer;
 import dev.tern.testkit.history.Operation;
+import dev.tern.testkit.history.StoreRestart;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -101,20 +102,28 @@ final class CutOffRegionServes implements Invariant {
             .filter(it -> it <= Math.max(untilNanos, heard.nanos()) + RECOVERY_NANOS)
             .max()
             .orElse(0);
+    // However late the next epoch is granted, a cold start has ended the last.
+    long restartedNanos =
+        history.restarts().stream()
+            .filter(it -> it.region().equals(operation.region()) && it.nanos() <= heard.nanos())
+            .mapToLong(StoreRestart::nanos)
+            .max()
+            .orElse(0);
+    long endedNanos = Math.max(movedNanos, restartedNanos);
     return !operation.named()
         && !operation.copyWasDormant()
         && !history.strains().evictions()
         && actor.operations().stream()
-            .anyMatch(it -> wasLoadedFor(it, movedNanos, operation, history));
+            .anyMatch(it -> wasLoadedFor(it, endedNanos, operation, history));
   }
 
   /** Whether an earlier call was served in the same epoch, by a copy that the store had given. */
   private static boolean wasLoadedFor(
-      Operation earlier, long movedNanos, Operation later, History history) {
+      Operation earlier, long endedNanos, Operation later, History history) {
     if (!earlier.region().equals(later.region())
         || !isLocal(earlier.intent())
         || earlier.byTask()
-        || earlier.startNanos() <= movedNanos
+        || earlier.startNanos() <= endedNanos
         || earlier.heard().isEmpty()) {
       return false;
     }

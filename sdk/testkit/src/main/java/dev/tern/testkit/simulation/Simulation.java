@@ -24,6 +24,7 @@ import dev.tern.testkit.history.Intent;
 import dev.tern.testkit.history.ObservedAnswer;
 import dev.tern.testkit.history.Operation;
 import dev.tern.testkit.history.ProbedActor;
+import dev.tern.testkit.history.StoreRestart;
 import dev.tern.testkit.invariant.Invariant;
 import dev.tern.testkit.invariant.Violation;
 import dev.tern.testkit.invariant.WatchesAdvance;
@@ -340,6 +341,7 @@ public final class Simulation {
         nemesis.heirs(),
         cluster.internet().twinsSentNanos(),
         grants(),
+        restarts(),
         cluster.internet().stalls(),
         new History.Strains(hasStops(seed), evicted));
   }
@@ -381,6 +383,13 @@ public final class Simulation {
                   it -> moves ? it.withMoveHere() : it));
     }
     insist(appends);
+  }
+
+  private List<StoreRestart> restarts() {
+    return cluster.everyRegion().stream()
+        .flatMap(
+            it -> it.store().coldStartNanos().stream().map(at -> new StoreRestart(it.name(), at)))
+        .toList();
   }
 
   private List<EpochGrant> grants() {

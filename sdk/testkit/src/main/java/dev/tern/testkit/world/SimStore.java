@@ -68,6 +68,7 @@ public final class SimStore {
   private final List<SimGroupLog> logs = new ArrayList<>();
   private GroupLayout layout;
   private final Map<Integer, Map<Long, Long>> grantNanos = new HashMap<>();
+  private final List<Long> coldStartNanos = new ArrayList<>();
   private long slowNanos;
   private boolean database;
   private Predicate<String> isOnNode = _ -> false;
@@ -241,6 +242,7 @@ public final class SimStore {
     if (!database) {
       world.count("store: cold start");
       coldStarts++;
+      coldStartNanos.add(world.nanos());
       cuts.restart(cuts.passed());
       for (int group = 0; group < logs.size(); group++) {
         tables.endEpochs(group);
@@ -292,6 +294,11 @@ public final class SimStore {
   /** The keys with a prefix that are stored at this instant. */
   public List<byte[]> keys(int shard, byte[] prefix) {
     return tables.keys(shard, prefix, StoreKeys.beyond(prefix));
+  }
+
+  /** When it has had cold starts, after its first. */
+  public List<Long> coldStartNanos() {
+    return List.copyOf(coldStartNanos);
   }
 
   /** When each epoch of a shard was granted. */

@@ -14,6 +14,7 @@ import dev.tern.testkit.history.LinkStall;
 import dev.tern.testkit.history.ObservedAnswer;
 import dev.tern.testkit.history.Operation;
 import dev.tern.testkit.history.ProbedActor;
+import dev.tern.testkit.history.StoreRestart;
 import dev.tern.testkit.history.Unanswered;
 import dev.tern.testkit.history.WatchHistory;
 import dev.tern.testkit.probe.Sight;
@@ -38,6 +39,7 @@ final class InvariantTest {
   private final NavigableSet<Long> twinsSentNanos = new TreeSet<>();
   private final List<Disturbance> disturbances = new ArrayList<>();
   private final List<EpochGrant> grants = new ArrayList<>();
+  private final List<StoreRestart> restarts = new ArrayList<>();
   private final List<LinkStall> stalls = new ArrayList<>();
   private long nowNanos;
 
@@ -218,6 +220,22 @@ final class InvariantTest {
   }
 
   @Test
+  void aColdStartExcusesOnlyItsOwnRegionAndOnlyOnceItHasHappened() {
+    long lastServedNanos = nowNanos;
+    call("west", new Intent.Read(View.TENTATIVE), new ObservedAnswer(0, REFUSED, null));
+    restarts.add(new StoreRestart("west", lastServedNanos));
+    assertThat(broken(1L, 2L)).as("with its store at hand").isEqualTo("CutOffRegionServes");
+
+    disturbances.add(new Disturbance(Disturbance.Kind.STORE, "west", lastServedNanos, nowNanos));
+    assertThat(broken(1L, 2L)).isEqualTo("nothing");
+
+    restarts.clear();
+    restarts.add(new StoreRestart("east", lastServedNanos));
+    restarts.add(new StoreRestart("west", nowNanos + MS));
+    assertThat(broken(1L, 2L)).isEqualTo("CutOffRegionServes");
+  }
+
+  @Test
   void aDormantCopyExcusesOnlyItsOwnCallsAndOnlyWhileTheStoreIsAway() {
     long lastServedNanos = nowNanos;
     call("west", new Intent.Read(View.TENTATIVE), new ObservedAnswer(0, REFUSED, null));
@@ -346,6 +364,7 @@ final class InvariantTest {
             Map.of(),
             twinsSentNanos,
             grants,
+            restarts,
             stalls,
             new History.Strains(false, false));
     try {
