@@ -51,11 +51,19 @@ final class StoreStandby {
   private boolean destroyed;
 
   StoreStandby(StoreCluster cluster, StoreOperator operator) {
+    this(
+        cluster,
+        operator,
+        cluster.world.chance(0.3) ? StoreCluster.REPLICAS : 1,
+        () -> cluster.world.chance(0.4));
+  }
+
+  StoreStandby(StoreCluster cluster, StoreOperator operator, int nodes, BooleanSupplier hasSpare) {
     this.cluster = cluster;
     this.operator = operator;
     world = cluster.world;
-    standby = new SimHolder(cluster, "us", world.chance(0.3) ? StoreCluster.REPLICAS : 1);
-    spare = world.chance(0.4) ? new SimHolder(cluster, "as", 1) : null;
+    standby = new SimHolder(cluster, "us", nodes);
+    spare = hasSpare.getAsBoolean() ? new SimHolder(cluster, "as", 1) : null;
   }
 
   List<StoreMachine> machines() {
