@@ -77,3 +77,14 @@ So `SpaceSurvey` compares what 16 shards take in the files with what a scan of t
 
 **The question.** Does a region's throughput grow at least fourfold from 3 nodes to 24, once its groups have grown by themselves? Nodes on one machine share its cores and its disk, so only separate machines can tell.
 The smallest cluster that answers it has 24 servers of two cores, and four generators.
+
+**The answer: it doubles within a bound on latency, and does not grow fourfold.** `players-steps.toml` ran once for each size, on `178e68d5`, on shared virtual machines of two cores. The 24 began with one group, and had eight within 40 s.
+They were other machines than the three, and worse: the bench's control took 43 ms there, against 6. No answer was wrong. No step of either run was 99% on time, and the second is void for its generators.
+
+| servers | most calls a second with a p99 of 200 ms | the median at the lowest step | the highest step of which 99% succeeded | µs a call |
+| --- | --- | --- | --- | --- |
+| 3 | 140,000 | 15 ms | 200,000, the highest offered | 22 |
+| 24 | 280,000 | 31 ms | 560,000 | 31 |
+
+At 340,000 calls a second, the 24 had a fifth of their cores idle. Tern used 14 of the 48, and the tunnels 9. The hosts' loops waited for a core longer than they ran, and the store's threads three times as long.
+A node's traffic is spread over eight times as many peers, so its messages are smaller and its threads wake more often. Commits took 20 to 30 ms.
