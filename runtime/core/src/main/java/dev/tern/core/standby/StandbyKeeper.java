@@ -94,6 +94,9 @@ public final class StandbyKeeper {
   /** When no third region last answered. */
   private long aloneAtMs;
 
+  /** When no other region at all last answered. */
+  private long cutOffAtMs = Long.MIN_VALUE;
+
   private long startedAtMs;
   private long inTimeAtMs;
   private long forkedSinceMs = Long.MAX_VALUE;
@@ -323,11 +326,14 @@ public final class StandbyKeeper {
     }
     if (choice.third() == 0) {
       aloneAtMs = loop.millis();
+      cutOffAtMs = choice.bothSilent() ? aloneAtMs : cutOffAtMs;
     }
     long silentMs = loop.millis() - holderHeardAtMs;
+    // After a cut the holders are late through no fault of theirs, and a fill would slow them.
+    boolean catchingUp = cutOffAtMs > loop.millis() - StandbyGate.SLOWNESS_BORNE_MS;
     boolean stranded =
         anyMarked
-            && (stalls
+            && ((stalls && !catchingUp)
                 || (loop.millis() - aloneAtMs > HEALING_MS
                     && silentMs > (choice.isSound(choice.third()) ? PASSING_MS : HEALING_MS)));
     int successor = wantedSuccessor(choice, stranded);

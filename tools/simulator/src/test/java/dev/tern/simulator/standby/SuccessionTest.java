@@ -141,6 +141,22 @@ class SuccessionTest {
   }
 
   @Test
+  void holdersThatAreCatchingUpAfterACutGetNoSuccessorForAWhile() {
+    found(5);
+    SimLinks.Cut cut = StandbyCluster.cutOff("home");
+    links.add(cut);
+    buyForMs(40_000);
+    long revision = sites.planOf(home).revision();
+
+    home.store().logs().forEach(it -> it.delayShippingMs(5000));
+    links.remove(cut);
+    buyForMs(20_000);
+    assertThat(sites.planOf(home).revision()).isEqualTo(revision);
+
+    buyUntil(() -> sites.planOf(home).successor() != 0);
+  }
+
+  @Test
   void aStandbyThatTheLogHasOutrunCatchesUpFromTheSpare() {
     found(3);
     Standby before = sites.planOf(home);
