@@ -74,9 +74,12 @@ final class BacklogThrottle {
   }
 
   void sequencerAtWork(long waitedMs, long nowMs) {
-    boolean wasSilent = Math.min(waitedMs, nowMs - heardAtMs) > INTERRUPTION_MS;
-    if (interrupted || (wasSilent && !oldWhenHeard)) {
-      forgivenUntilMs = Math.max(forgivenUntilMs, nowMs + PRICE * waitedMs);
+    long silentMs = Math.min(waitedMs, nowMs - heardAtMs);
+    if (interrupted) {
+      forgive(waitedMs, nowMs);
+    } else if (silentMs > INTERRUPTION_MS && !oldWhenHeard) {
+      // Only its own length, or an overloaded sequencer's stalls would excuse a backlog for ever.
+      forgive(Math.min(waitedMs, Math.max(OLD_MS, forgivenMs(nowMs)) + silentMs), nowMs);
     } else if (waitedMs <= OLD_MS) {
       forgivenUntilMs = Math.min(forgivenUntilMs, nowMs + PRICE * waitedMs);
     }
@@ -93,8 +96,15 @@ final class BacklogThrottle {
 
   private boolean old(long waitedMs, long nowMs) {
     long excusedMs = Math.max(0, excusedUntilMs - nowMs) / EXCUSE_LASTS;
-    long forgivenMs = Math.max(0, forgivenUntilMs - nowMs) / PRICE;
-    return waitedMs > OLD_MS + excusedMs + forgivenMs;
+    return waitedMs > OLD_MS + excusedMs + forgivenMs(nowMs);
+  }
+
+  private void forgive(long ageMs, long nowMs) {
+    forgivenUntilMs = Math.max(forgivenUntilMs, nowMs + PRICE * ageMs);
+  }
+
+  private long forgivenMs(long nowMs) {
+    return Math.max(0, forgivenUntilMs - nowMs) / PRICE;
   }
 
   /** Says that the sequencer is out of reach, or has moved. */

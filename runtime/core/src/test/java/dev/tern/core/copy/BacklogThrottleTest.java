@@ -35,4 +35,18 @@ class BacklogThrottleTest {
 
     assertThat(nowMs).isBetween(12_000L, 13_000L);
   }
+
+  @Test
+  void soIsOneThatFallsBehindThoughItsSequencerStallsEveryFewSeconds() {
+    throttle.interrupt();
+    boolean refused = false;
+
+    for (long nowMs = 0; nowMs < 30_000; nowMs += nowMs % 4000 == 2000 ? 2000 : 100) {
+      long waitedMs = CUT_MS + nowMs * 3 / 4;
+      throttle.sequencerAtWork(waitedMs, nowMs);
+      refused |= throttle.refuses(waitedMs, waitedMs, nowMs);
+    }
+
+    assertThat(refused).isTrue();
+  }
 }
