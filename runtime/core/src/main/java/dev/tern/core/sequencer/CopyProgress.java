@@ -17,15 +17,15 @@ final class CopyProgress {
   /** A region that has yet to take this much of its verdicts gets no more. */
   private static final int MAX_HELD_BYTES = 24 << 20;
 
-  /** One region's verdicts in one save. */
-  private static final int MAX_UNSAVED_BYTES = 4 << 20;
+  /** One region's verdicts in one save. A busy sequencer makes only one or two saves a second. */
+  private static final int MAX_UNSAVED_BYTES = MAX_HELD_BYTES / 2;
 
   /** The same two, with the results that the region stores itself. */
   private static final int MAX_OWED_BYTES = 80 << 20;
 
   private static final int MAX_UNSAVED_OWED_BYTES = 24 << 20;
 
-  private static final int MAX_UNSAVED_RUNS = 8192;
+  private static final int MAX_UNSAVED_RUNS = 32_768;
 
   final int region;
 

@@ -26,4 +26,18 @@ final class ResultsAheadTest {
     assertThat(arena.count(HostStats.Event.RESULTS_STORED_AHEAD)).isEqualTo(ahead);
     arena.assertAllHaveTheirResults();
   }
+
+  /** These have nowhere else to go. They come at 12 MB/s, and a save takes 400 ms. */
+  @Test
+  void aSlowStoreKeepsUpWithItsOwnRegionsResults() {
+    arena.home.store().slowDown(400);
+
+    for (int i = 1; i <= 18_000; i++) {
+      arena.score(arena.atHome);
+      arena.world.runForMs(i % 3 == 0 ? 1 : 0);
+    }
+
+    assertThat(arena.count(HostStats.Event.UPDATE_SEQUENCED)).isGreaterThan(15_000);
+    arena.assertAllHaveTheirResults();
+  }
 }
