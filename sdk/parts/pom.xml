@@ -39,15 +39,17 @@
             </path>
           </annotationProcessorPaths>
         </configuration>
-      </plugin>
-      <plugin>
-        <!-- Every node has this jar, and hosts only the parts that a game names in @Hosts. -->
-        <artifactId>maven-jar-plugin</artifactId>
-        <configuration>
-          <excludes>
-            <exclude>META-INF/services/**</exclude>
-          </excludes>
-        </configuration>
+        <executions>
+          <execution>
+            <!-- Every node has this jar, and hosts only the parts that a game names in @Hosts. -->
+            <id>default-compile</id>
+            <configuration>
+              <compilerArgs combine.children="append">
+                <arg>-Atern.library</arg>
+              </compilerArgs>
+            </configuration>
+          </execution>
+        </executions>
       </plugin>
     </plugins>
   </build>

@@ -40,8 +40,10 @@ import javax.lang.model.util.ElementFilter;
 /** Writes a type and a reference for each {@link Actor}, and registers actors and interceptors. */
 // All, since the compiler warns of an option whose processor it has had no reason to call.
 @SupportedAnnotationTypes("*")
-@SupportedOptions(SlowQueryWarning.OPTION)
+@SupportedOptions({SlowQueryWarning.OPTION, ActorProcessor.LIBRARY})
 public final class ActorProcessor extends AbstractProcessor {
+  /** With this option, actors are hosted only by a build that names them in {@link Hosts}. */
+  static final String LIBRARY = "tern.library";
 
   private final Map<Integer, String> actorsById = new HashMap<>();
   private final ServiceFile actors = new ServiceFile(ActorType.class);
@@ -71,7 +73,7 @@ public final class ActorProcessor extends AbstractProcessor {
       ElementFilter.typesIn(round.getElementsAnnotatedWith(Intercepts.class))
           .forEach(this::register);
       round.getElementsAnnotatedWith(Hosts.class).forEach(it -> host(it, it, new HashSet<>()));
-      if (round.processingOver()) {
+      if (round.processingOver() && !processingEnv.getOptions().containsKey(LIBRARY)) {
         actors.write(processingEnv);
         interceptors.write(processingEnv);
       }

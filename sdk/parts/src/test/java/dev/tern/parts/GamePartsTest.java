@@ -39,15 +39,14 @@ final class GamePartsTest {
         }
       };
 
+  private static final Services SERVICES = Services.NONE.with(MatchRules.class, PAIRS);
+  private static final List<ActorType<?>> ACTORS =
+      ServiceLoader.load(ActorType.class).stream()
+          .<ActorType<?>>map(ServiceLoader.Provider::get)
+          .toList();
+
   private final SimulatedTern tern =
-      new SimulatedTern(
-          List.of("west", "east", "south"),
-          1,
-          1,
-          ServiceLoader.load(ActorType.class).stream()
-              .<ActorType<?>>map(ServiceLoader.Provider::get)
-              .toList(),
-          Services.NONE.with(MatchRules.class, PAIRS));
+      new SimulatedTern(List.of("west", "east", "south"), 1, 1, ACTORS, SERVICES);
   private final Tern west = tern.in("west");
   private final Tern east = tern.in("east");
 
@@ -176,6 +175,7 @@ final class GamePartsTest {
 
     tern.heal();
     restart("east");
+    tern.upgrade(ACTORS, SERVICES);
     tern.advance(Duration.ofSeconds(130));
 
     assertThat(HeroRef.of(east, key).matches().join())

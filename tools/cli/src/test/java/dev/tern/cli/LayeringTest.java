@@ -137,7 +137,10 @@ class LayeringTest {
         .should()
         .dependOnClassesThat(
             resideInAPackage("dev.tern..")
-                .and(not(resideInAnyPackage("dev.tern.api..", "dev.tern.lanternfall.."))))
+                .and(
+                    not(
+                        resideInAnyPackage(
+                            "dev.tern.api..", "dev.tern.parts..", "dev.tern.lanternfall.."))))
         .check(TERN);
     noClasses()
         .that()
