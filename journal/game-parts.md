@@ -23,6 +23,21 @@ These were reasoned through, and only the chosen ones were built. [leaderboards.
 
 The price of the board is that the rank of a post lags behind the others' scores by a second or two.
 
+## A board after a restore
+
+A board's actors tell each other differences. So a restore that took back only some left the quick ranks wrong for good: a player was 40th of 20 (`RestoredPartsTest`).
+
+| option | verdict |
+| --- | --- |
+| Keep all of a board's actors in one region | A multi-instance actor is restored from its newest copy, so they would still part. |
+| A task compares the counts now and then | Posts are under way meanwhile, so a busy board would never agree. |
+| Number the letters | It finds a gap only at the next post, and a closed season has none. |
+| **Each letter bears a checksum of all that its sender has told, and the collector asks for one now and then** | Chosen. It needs to know nothing of restores, and also finds a dead letter or one that was retried late. |
+
+At any difference the collector begins a new round, and each partition tells its scores again, a thousand at a time. A change is told only if it lies before that page.
+Meanwhile a rank asks all 256 partitions, so it is slow and right. To keep the old counts until then would have halved what a tally holds.
+A check costs 516 letters. It comes each minute, and half as often after each that found the board idle, up to a month.
+
 ## Measured
 
 One node with one loop had three cores, and its Java client one, of a machine with a load average of 110 on 32 cores. So only the ratios mean much.
@@ -37,8 +52,25 @@ Scores were spread evenly over their logarithm, up to 500 million. Every post ra
 
 A million letters filled the board in 16 s, and the index in 21 s. Then 100 ranks and ten ranges agreed with a model.
 
+All six were timed later, with checksums in the board, in the same way and at a load average of 110 to 130. One node was measured at 1,000 players, filled to a million, and measured again.
+Each figure is a pass of up to 2 s with 64 callers. A player was drawn by the cube of an even number from 0 to 1, so the first 0.1% had a tenth of the calls. A first pass to warm up is left out. No call failed, and names and mail were checked as they came.
+
+| a second | 1,000 players | a million |
+| --- | --- | --- |
+| a name's owner | 12,400, 13,900 | 10,400, 13,400 |
+| the claim of a new name | 4,760, 5,030 | 4,900, 5,470 |
+| an invitation and its withdrawal | 2,910, 2,910 | 3,030, 3,290 |
+| a check for mail, as a task | 3,620, 4,620 | 3,070, 3,620 |
+| a ticket that is paired, beside 1,000 or 45,000 that wait | 5,700, 6,460 | 3,880, 5,220 |
+| a post with its rank | 2,990, 3,780 | 2,520, 2,410 |
+| the first ten of a range of an index, 4 callers | 766, 873 | 40, 41 |
+
+The recount of that board of a million took 2.2 s. A quick rank agreed with the exact one before and after it.
+
 ## What is left
 
-- Names, friends, the matchmaker and mail were not timed. The most that a board and an index hold was worked out from the size of a state, and not tried.
-- `GamePartsTest` has crashes and cuts, but no deploy or restore. Nothing counts a board's tallies afresh after a restore of one region.
-- The sample game does not use the parts.
+- A lookup in an index of a million is twenty times slower than in one of a thousand. It was not profiled.
+- The most that a board and an index hold was worked out from the size of a state, and not tried.
+- Kills, cuts, deploys and restores were tried only in the simulator, and the matchmaker met no restore. Only the board met the restore of one region, which can also take back an index's entries or one side of a friendship.
+- A collector that is restored to before its first post checks nothing until the next one, or a `recount`.
+- The sample's `Citizen` leaves out the matchmaker. `./tern node` hosts the sample beside a game, and so would meet two providers of `MatchRules`.
