@@ -78,9 +78,10 @@ class MarkdownLinksTest {
     }
     Path file = link.getPath().isEmpty() ? from : from.resolveSibling(link.getPath()).normalize();
     Page page = pages.get(file);
-    return page == null || link.getFragment() == null
-        ? Files.exists(file)
-        : page.anchors().contains(link.getFragment());
+    if (page == null || link.getFragment() == null) {
+      return Files.exists(file);
+    }
+    return page.anchors().contains(link.getFragment());
   }
 
   private static Map<Path, Page> pagesUnder(Path folder) throws IOException {
@@ -92,9 +93,9 @@ class MarkdownLinksTest {
           @Override
           public FileVisitResult preVisitDirectory(Path it, BasicFileAttributes attributes) {
             String name = String.valueOf(it.getFileName());
-            return !it.equals(root) && (name.startsWith(".") || GENERATED.contains(name))
-                ? FileVisitResult.SKIP_SUBTREE
-                : FileVisitResult.CONTINUE;
+            boolean skipped =
+                !it.equals(root) && (name.startsWith(".") || GENERATED.contains(name));
+            return skipped ? FileVisitResult.SKIP_SUBTREE : FileVisitResult.CONTINUE;
           }
 
           @Override
@@ -106,9 +107,9 @@ class MarkdownLinksTest {
             return FileVisitResult.CONTINUE;
           }
 
-          /** Tests that run beside this one make and delete files. */
           @Override
           public FileVisitResult visitFileFailed(Path it, IOException failure) throws IOException {
+            // Tests that run beside this one make and delete files.
             if (failure instanceof NoSuchFileException) {
               return FileVisitResult.CONTINUE;
             }
