@@ -215,6 +215,11 @@ It was of `b59900c7`, once: 54 servers of 6 or 7 cores and two loops, with a gro
 | calls a second for each core that Tern used | 7,900 | | 6,600 | 6,400 |
 | windows that the control missed, of 120 | 91 | 71 | 87 | 84 |
 
+## The fifth question
+
+A standby's replicas now begin spread over its holder's nodes. With every standby ready and kept up, which no run has had, does the peak keep the rules of safety, and what does a call cost?
+Virginia holds two standbys, about 280 GB with its own data, so it needs 18 of these disks.
+
 ## What stands in the way
 
 | | the measurement | next |
