@@ -253,7 +253,7 @@ class StandbyTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 3})
+  @ValueSource(ints = {1, 3, 5})
   void norIfOnlyTheGiversGroupHasGoneBack(int restarts) {
     found(3);
     SimRegion other = spare();
@@ -270,6 +270,43 @@ class StandbyTest {
 
     assertThat(tags(other, giver)).isEmpty();
     assertThat(tags(other, taker)).isEmpty();
+  }
+
+  @Test
+  void norIfItThenRestartsTooOftenToCount() {
+    found(3);
+    SimRegion other = spare();
+    String giver = keyWhere(shard -> Store.groupOf(shard, 2) == 0);
+    String taker = keyWhere(shard -> Store.groupOf(shard, 2) == 1);
+    loseTheGiversPartOfAGift(giver, taker);
+    restartTooOftenToCount();
+    home.destroyServers();
+
+    promote(other, sites::powerOff);
+
+    assertThat(tags(other, giver)).isEmpty();
+    assertThat(tags(other, taker)).isEmpty();
+  }
+
+  @Test
+  void aRegionThatRestartsSoOftenWithNoLossIsProtectedAgain() {
+    found(3);
+    SimRegion other = spare();
+    restartTooOftenToCount();
+    world.runForMs(25_000);
+    msToConfirm(home, buy());
+    home.destroyServers();
+
+    promote(other, sites::powerOff);
+
+    assertThat(tags(other)).contains(lastTag);
+  }
+
+  private void restartTooOftenToCount() {
+    for (int i = 0; i < 70; i++) {
+      home.store().coldStart();
+    }
+    world.runForMs(3000);
   }
 
   @Test
