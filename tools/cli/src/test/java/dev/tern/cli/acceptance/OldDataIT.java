@@ -16,15 +16,12 @@ import dev.tern.lanternfall.PlayerRef;
 import dev.tern.lanternfall.Treasury;
 import dev.tern.lanternfall.TreasuryRef;
 import dev.tern.local.ClusterSpec;
-import dev.tern.local.FileTrees;
-import dev.tern.local.LocalNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import javax.tools.ToolProvider;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -41,8 +38,6 @@ final class OldDataIT {
   private static final int DELETED = 4;
   private static final int ACCEPTED_LOSS_PORT = 9600;
   private static final int TASKS_PORT = 9900;
-  private static final Path DATA = Path.of(System.getProperty("tern.home"), "tests", "old-data");
-  private static final String SIZE = " --heap-mib 320 --loops 1";
 
   /** What a wick and a lantern had cost by the time of the backup. */
   private static final Map<Integer, Integer> SPENT = Map.of(0, 10, 6, 20);
@@ -125,7 +120,7 @@ final class OldDataIT {
   @ParameterizedTest
   @ValueSource(strings = {"format-5", "format-6", "format-7", "accepted-loss"})
   void aBackupIsRestoredWhole(String name) throws Exception {
-    unpack(name);
+    data().unpack(name);
 
     cluster.run(restoreIntoANewCluster());
 
@@ -135,7 +130,7 @@ final class OldDataIT {
   /** The sample has sorted maps, which that release did not tell from others. */
   @Test
   void andSoIsOneWithoutMarksOnceItsTypesAreSaidToBeUnchanged() throws Exception {
-    unpack("format-4");
+    data().unpack("format-4");
 
     assertThat(cluster.attempt(restoreIntoANewCluster()).output()).contains("--types-unchanged");
     cluster.run("restore --heir virginia --types-unchanged --from " + old.resolve("backup"));
@@ -146,7 +141,7 @@ final class OldDataIT {
   @ParameterizedTest
   @ValueSource(strings = {"format-1", "format-2", "format-3"})
   void andSoIsOneForWhichLettersWereNotHeldOnceThatIsAccepted(String name) throws Exception {
-    unpack(name);
+    data().unpack(name);
 
     assertThat(cluster.attempt(restoreIntoANewCluster()).output()).contains("did not hold letters");
     cluster.run(
@@ -173,7 +168,8 @@ final class OldDataIT {
             Map.entry("lost", "take, Lost, end"),
             Map.entry("rethrows", "take, refund, end"),
             Map.entry("putsOff", "take, the constant, end, give"));
-    putBackDisks("tasks-7", "--regions 2 --nodes 1 --app " + buyerAfterTheOutage(), TASKS_PORT);
+    String shape = "--regions 2 --nodes 1 --app " + buyerAfterTheOutage();
+    data().putBackDisks(cluster, "tasks-7", shape, TASKS_PORT);
     cluster.run("up");
     HttpEntrance http = cluster.http("virginia").getFirst();
 
@@ -193,21 +189,16 @@ final class OldDataIT {
   }
 
   private Path buyerAfterTheOutage() throws IOException {
-    String source = Files.readString(DATA.resolve("tasks/Buyer.java"));
+    String source = Files.readString(OldData.SOURCE.resolve("tasks/Buyer.java"));
     Path file =
         Files.writeString(
             old.resolve("Buyer.java"), source.replace("OUTAGE = true", "OUTAGE = false"));
-    Path classes = old.resolve("classes");
-    assertThat(
-            ToolProvider.getSystemJavaCompiler()
-                .run(null, null, null, "-proc:full", "-d", classes.toString(), file.toString()))
-        .isZero();
-    return classes;
+    return data().compile(file);
   }
 
   private String restoreIntoANewCluster() {
     return "up --regions 2 --nodes 1%s --base-port %d --restore %s"
-        .formatted(SIZE, ClusterSpec.freeBasePort(), old.resolve("backup"));
+        .formatted(OldData.NODE_SIZE, ClusterSpec.freeBasePort(), old.resolve("backup"));
   }
 
   private static void assertWhole(TernClient tern, Map<Integer, Integer> spent) {
@@ -247,29 +238,11 @@ final class OldDataIT {
         Map.of(Player.Item.LANTERN, 1)::equals);
   }
 
-  /** Makes a cluster of the same shape, and gives its stopped nodes the old disks. */
   private void putBackDisks(String name, int regions, int basePort) throws Exception {
-    putBackDisks(name, "--regions %d --nodes 3".formatted(regions), basePort);
+    data().putBackDisks(cluster, name, "--regions %d --nodes 3".formatted(regions), basePort);
   }
 
-  private void putBackDisks(String name, String shape, int basePort) throws Exception {
-    unpack(name);
-    cluster.run("up %s%s --base-port %d".formatted(shape, SIZE, basePort));
-    cluster.run("down");
-    for (LocalNode node : cluster.local().nodes()) {
-      FileTrees.delete(node.dataDir());
-      Files.move(old.resolve("nodes").resolve(node.name()).resolve("data"), node.dataDir());
-    }
-  }
-
-  /** Leaves out the note by which a replica would find that it is a copy, and count as empty. */
-  private void unpack(String name) throws Exception {
-    Path archive = DATA.resolve(name + ".tar.gz");
-    Process tar =
-        new ProcessBuilder(
-                "tar", "--exclude=anchored", "-xzf", archive.toString(), "-C", old.toString())
-            .inheritIO()
-            .start();
-    assertThat(tar.waitFor()).isZero();
+  private OldData data() {
+    return new OldData(old);
   }
 }
