@@ -65,7 +65,7 @@ One is weaker with no change of its words. A witness that was out of reach at a 
 
 | bug | none left? | why, or the fix |
 | --- | --- | --- |
-| R9101 | **no**, in part | The tear that was found is fixed. But four cold starts are a chosen bound, and beyond it `LogLineage.lacks` says that all is well. Begin a new term before a cold start is forgotten that a held entry may still need. |
+| R9101 | yes, by its author | No cold start is forgotten within a term, and a full history ends the term. Nobody else has checked that yet. |
 | E8003 | **no**, in part | By reading, the weaver passes over a future in a static field, and two rarer kinds. [Its page](bugs/E8003-a-rejection-hid-a-bug.md) has the fix. |
 | E8004 | yes | The type of each result is recorded. Behind `Object` there is none, and to refuse on that would strand sound tasks at every deploy. |
 | C9001 | yes | The host counts from the last sign of life, and `RoomAudit` has no excuse. The second part of C9002's fix has no test. |
@@ -73,7 +73,7 @@ One is weaker with no change of its words. A witness that was out of reach at a 
 | G60, G61, G110 | yes | A region rejoins at its addresses only once `store.rejoins` is raised. What is left takes the configuration going back too. |
 | G161 | yes | A node that ran a second directory answers no check. What is left takes the same. |
 | G162 | yes | A directory is forgetful once a region is lost that has not answered it. |
-| KN5, for one region | yes | The loss cannot be avoided, and a row that is saved with the update now names it. No case checks that for a task that sleeps, or that a letter started. |
+| KN5, for one region | yes | The loss cannot be avoided, and a row that is saved with the update now names it. `SurvivingTaskTest` also checks that for tasks that sleep, or that a letter started. |
 | D113 | yes | Shared values are recorded, and large ones by their digests. What a release of format 6 or 7 took over was never stored. |
 | KN10 | yes | Every retired node is told. Those that retired before disk format 8 were never recorded. |
 | A stored result whose type has changed | yes | Such a build [is refused](counting-drops.md#results-that-old-clients-read). `c06151e8` recorded no result, so the first build after it rests on the operator's care. |
