@@ -5,15 +5,12 @@ This page checks both for the changes from `814d4ef0d` to `37f8e4b54`. The judge
 
 ## Checks that are looser than they were
 
-The first three were changed after they had failed. The first two were new, and are looser than as first written.
-
-| check | what it no longer catches | what would restore it |
-| --- | --- | --- |
-| The audits of sleeping tasks, `TaskWorkload` and `CoinTransfers` | In seeds whose clocks stepped, they put the clocks 30 days ahead before they wait. A sleep may rightly be late by the step, which is up to an hour. But one that is days late now passes, and so does a task that a plain letter should have started at once. It still caught [E9401](bugs/E9401-a-sleeper-missed-a-step-of-the-clock.md). | Leap by no more than the seed's steps. Wait first for the jobs that a letter starts, as for those that a caller does. |
-| `TasksFinish` | That leap outdates the key which a task in doubt was given, so "made so long ago" is accepted if the job posted nothing. In those seeds nothing shows that such a key can still start its task. | Repeat those keys before the leap, and delete the excuse. |
+None is left.
 
 The four checks that this page called looser at `814d4ef0d` are all strict again: `RoomAudit`, `DirectoryCheckClient`, the seeds of `rollbacks`, and the job `LOOK_UP_OBJECT`.
 So is `ReceiptWorkload`, which threw a socket away after its one update. The socket now reads, at its verdict and again within 5 s, and is held to the version that it was told.
+So are the audits of sleeping tasks, `TaskWorkload` and `CoinTransfers`, which put the clocks 30 days ahead before they waited. They now leap only to the latest time that some node's clock has shown, and first wait for the jobs that a plain letter starts.
+`TasksFinish` repeats the keys that were made for tasks before that leap, and no longer excuses one as too old. 800 fresh seeds of `calls` and 300 of `backups` passed so. The author of that change wrote these two lines.
 
 ## The other replacements
 
@@ -66,7 +63,7 @@ One is weaker with no change of its words. A witness that was out of reach at a 
 | bug | none left? | why, or the fix |
 | --- | --- | --- |
 | R9101 | yes, by its author | No cold start is forgotten within a term, and a full history ends the term. Nobody else has checked that yet. |
-| E8003 | **no**, in part | By reading, the weaver passes over a future in a static field, and two rarer kinds. [Its page](bugs/E8003-a-rejection-hid-a-bug.md) has the fix. |
+| E8003 | done since | The weaver now adopts a future where a stage is chained to it. [Its page](bugs/E8003-a-rejection-hid-a-bug.md) has what is left. |
 | E8004 | yes | The type of each result is recorded. Behind `Object` there is none, and to refuse on that would strand sound tasks at every deploy. |
 | C9001 | yes | The host counts from the last sign of life, and `RoomAudit` has no excuse. The second part of C9002's fix has no test. |
 | A9005 | yes | One replica judges an absence by its check, its topology and the name together. |
