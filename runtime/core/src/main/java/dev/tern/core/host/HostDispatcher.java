@@ -42,7 +42,7 @@ import org.jspecify.annotations.Nullable;
  * its shard.
  */
 final class HostDispatcher {
-  private static final int WAITING_CALL_BYTES = 200;
+  private static final long WAITING_CALL_BYTES = 200;
 
   /** A forwarded call is answered early enough for the answer to cross the slowest link in time. */
   private static final long FORWARDED_PATIENCE_MS = 1100;

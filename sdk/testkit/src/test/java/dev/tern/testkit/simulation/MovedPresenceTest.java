@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 /** C9401: a shard that its host hands over has had no outage, so presence keeps its times. */
 final class MovedPresenceTest {
   private static final int INNS = 120;
-  private static final int GAP_MS = 125;
+  private static final long GAP_MS = 125;
 
   private final World world = new World(1);
   private final SimCluster cluster =
