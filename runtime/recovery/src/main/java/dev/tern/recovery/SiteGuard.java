@@ -1,6 +1,7 @@
 package dev.tern.recovery;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.tern.core.Limits;
 import dev.tern.core.directory.Topology;
@@ -48,7 +49,7 @@ final class SiteGuard {
     SiteGuard guard = new SiteGuard(envoy, topology, suspects);
     return suspects.isEmpty() || guard.listeners.isEmpty()
         ? completedFuture(suspects)
-        : guard.heardAfter(Long.MAX_VALUE);
+        : guard.heardAfter(Long.MAX_VALUE).exceptionallyCompose(guard::reachedIfNoneServes);
   }
 
   /** For a fence that would stop another region than the command is about. */
@@ -56,6 +57,25 @@ final class SiteGuard {
     return new RecoveryFailed(
         "To stop %s, the machines named %s must be powered off. That would stop %s too, which answers. If you mean that, stop those machines first, and start them again afterwards."
             .formatted(region.name(), topology.siteOf(region).name(), bystander.name()));
+  }
+
+  /**
+   * The others may run and yet have no shard, and then hear nobody. After a restart on a new build
+   * they wait for the very region that is gone, so the command must go by whom it reaches itself.
+   */
+  private CompletableFuture<List<Region>> reachedIfNoneServes(Throwable failure) {
+    if (!(failure.getCause() instanceof RecoveryFailed)) {
+      return failedFuture(failure);
+    }
+    return reached(listeners)
+        .thenCompose(it -> it.isEmpty() ? failedFuture(failure) : reached(suspects));
+  }
+
+  private CompletableFuture<List<Region>> reached(List<Region> regions) {
+    return ShardSweep.together(
+            regions,
+            it -> envoy.reaches(it).thenApply(answers -> answers ? List.of(it) : List.<Region>of()))
+        .thenApply(each -> each.stream().flatMap(List::stream).toList());
   }
 
   private CompletableFuture<List<Region>> heardAfter(long deadlineMs) {

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.schema.Catalog;
 import dev.tern.local.LocalCluster;
+import dev.tern.local.LocalNode;
+import dev.tern.local.NodeState;
 import dev.tern.recovery.RecoveryClient;
 import dev.tern.recovery.RecoveryFailed;
 import dev.tern.recovery.RegionFence;
@@ -19,6 +21,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BiFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -108,10 +111,16 @@ final class ClusterConnection {
       return config;
     }
     LocalCluster cluster = LocalCluster.open(requireNonNull(dir));
-    return cluster.nodes().stream()
-        .filter(node -> !node.region().equals(notIn) && cluster.isReady(node.name()))
-        .map(node -> cluster.configFile(node.name()))
+    List<LocalNode> others =
+        cluster.nodes().stream().filter(node -> !node.region().equals(notIn)).toList();
+    // After a restart they may all be waiting for the very region that is to be given up.
+    Stream<LocalNode> waiting =
+        others.stream().filter(node -> !notIn.isEmpty() && node.state() == NodeState.RUNNING);
+    return others.stream()
+        .filter(node -> cluster.isReady(node.name()))
         .findFirst()
+        .or(waiting::findFirst)
+        .map(node -> cluster.configFile(node.name()))
         .orElseThrow(
             () ->
                 new RecoveryFailed(
