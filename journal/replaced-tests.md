@@ -5,15 +5,12 @@ This page checks both for the changes from `814d4ef0d` to `37f8e4b54`. The judge
 
 ## Checks that are looser than they were
 
-The first three were changed after they had failed. The first two were new, and are looser than as first written.
-
-| check | what it no longer catches | what would restore it |
-| --- | --- | --- |
-| The audits of sleeping tasks, `TaskWorkload` and `CoinTransfers` | In seeds whose clocks stepped, they put the clocks 30 days ahead before they wait. A sleep may rightly be late by the step, which is up to an hour. But one that is days late now passes, and so does a task that a plain letter should have started at once. It still caught [E9401](bugs/E9401-a-sleeper-missed-a-step-of-the-clock.md). | Leap by no more than the seed's steps. Wait first for the jobs that a letter starts, as for those that a caller does. |
-| `TasksFinish` | That leap outdates the key which a task in doubt was given, so "made so long ago" is accepted if the job posted nothing. In those seeds nothing shows that such a key can still start its task. | Repeat those keys before the leap, and delete the excuse. |
+None is left.
 
 The four checks that this page called looser at `814d4ef0d` are all strict again: `RoomAudit`, `DirectoryCheckClient`, the seeds of `rollbacks`, and the job `LOOK_UP_OBJECT`.
 So is `ReceiptWorkload`, which threw a socket away after its one update. The socket now reads, at its verdict and again within 5 s, and is held to the version that it was told.
+So are the audits of sleeping tasks, `TaskWorkload` and `CoinTransfers`, which put the clocks 30 days ahead before they waited. They now leap only to the latest time that some node's clock has shown, and first wait for the jobs that a plain letter starts.
+`TasksFinish` repeats the keys that were made for tasks before that leap, and no longer excuses one as too old. 800 fresh seeds of `calls` and 300 of `backups` passed so. The author of that change wrote these two lines.
 
 ## The other replacements
 
@@ -65,15 +62,15 @@ One is weaker with no change of its words. A witness that was out of reach at a 
 
 | bug | none left? | why, or the fix |
 | --- | --- | --- |
-| R9101 | **no**, in part | The tear that was found is fixed. But four cold starts are a chosen bound, and beyond it `LogLineage.lacks` says that all is well. Begin a new term before a cold start is forgotten that a held entry may still need. |
-| E8003 | **no**, in part | By reading, the weaver passes over a future in a static field, and two rarer kinds. [Its page](bugs/E8003-a-rejection-hid-a-bug.md) has the fix. |
+| R9101 | yes, by its author | No cold start is forgotten within a term, and a full history ends the term. Nobody else has checked that yet. |
+| E8003 | done since | The weaver now adopts a future where a stage is chained to it. [Its page](bugs/E8003-a-rejection-hid-a-bug.md) has what is left. |
 | E8004 | yes | The type of each result is recorded. Behind `Object` there is none, and to refuse on that would strand sound tasks at every deploy. |
 | C9001 | yes | The host counts from the last sign of life, and `RoomAudit` has no excuse. The second part of C9002's fix has no test. |
 | A9005 | yes | One replica judges an absence by its check, its topology and the name together. |
 | G60, G61, G110 | yes | A region rejoins at its addresses only once `store.rejoins` is raised. What is left takes the configuration going back too. |
 | G161 | yes | A node that ran a second directory answers no check. What is left takes the same. |
 | G162 | yes | A directory is forgetful once a region is lost that has not answered it. |
-| KN5, for one region | yes | The loss cannot be avoided, and a row that is saved with the update now names it. No case checks that for a task that sleeps, or that a letter started. |
+| KN5, for one region | yes | The loss cannot be avoided, and a row that is saved with the update now names it. `SurvivingTaskTest` also checks that for tasks that sleep, or that a letter started. |
 | D113 | yes | Shared values are recorded, and large ones by their digests. What a release of format 6 or 7 took over was never stored. |
 | KN10 | yes | Every retired node is told. Those that retired before disk format 8 were never recorded. |
 | A stored result whose type has changed | yes | Such a build [is refused](counting-drops.md#results-that-old-clients-read). `c06151e8` recorded no result, so the first build after it rests on the operator's care. |
