@@ -36,7 +36,8 @@ A board's actors tell each other differences. So a restore that took back only s
 
 At any difference the collector begins a new round, and each partition tells its scores again, a thousand at a time. A change is told only if it lies before that page.
 Meanwhile a rank asks all 256 partitions, so it is slow and right. To keep the old counts until then would have halved what a tally holds.
-A check costs 516 letters. It comes each minute, and half as often after each that found the board idle, up to a month.
+A check comes each minute, and half as often after each that found the board idle, up to a month. At first it asked all 256 partitions, and a season of two players then took 245 s in the test kit, on a crowded machine.
+Now it asks only those that have scores, and a partition that has scores and is not asked speaks up after three such periods.
 
 ## Measured
 
@@ -72,5 +73,4 @@ The recount of that board of a million took 2.2 s. A quick rank agreed with the 
 - A lookup in an index of a million is twenty times slower than in one of a thousand. It was not profiled.
 - The most that a board and an index hold was worked out from the size of a state, and not tried.
 - Kills, cuts, deploys and restores were tried only in the simulator, and the matchmaker met no restore. Only the board met the restore of one region, which can also take back an index's entries or one side of a friendship.
-- A collector that is restored to before its first post checks nothing until the next one, or a `recount`.
 - The sample's `Citizen` leaves out the matchmaker. `./tern node` hosts the sample beside a game, and so would meet two providers of `MatchRules`.

@@ -94,6 +94,23 @@ final class RestoredPartsTest {
   }
 
   @Test
+  void andAfterTheLossOfACollectorThatKnewOfNoScore() {
+    await(
+        IntStream.range(0, 256)
+            .mapToObj(it -> BoardPartitionRef.of(west, "s." + it).remove("nobody"))
+            .toList());
+    await(BoardCollectorRef.of(south, "s").recount());
+    drill.world.runForMs(5000);
+    BackupFolder backup = drill.backUp(folder);
+    post(west, 0, 3);
+
+    restoreSouth(backup);
+    drill.world.runForMs(200_000);
+
+    assertThat(await(BOARD.rowOf(west, "p0"))).contains(new SeasonBoard.Row(3, "p0", 0));
+  }
+
+  @Test
   void aWholeRestoreKeepsEachPart() {
     ValueIndex gold = new ValueIndex("gold");
     Letter put = gold.put("ana", 5);

@@ -19,7 +19,7 @@ import java.util.stream.IntStream;
  */
 @Actor(Instances.SINGLE)
 public class BoardCollector {
-  private static final Duration LEAST_BETWEEN_CHECKS = Duration.ofMinutes(1);
+  static final Duration LEAST_BETWEEN_CHECKS = Duration.ofMinutes(1);
   private static final Duration MOST_BETWEEN_CHECKS = Duration.ofDays(30);
 
   private ScoreChanges untold = ScoreChanges.none();
@@ -89,9 +89,10 @@ public class BoardCollector {
   @Update
   public void check(UpdateContext context) {
     for (int i = 0; i < SeasonBoard.PARTITIONS; i++) {
-      // Letters to one that is cut off must not pile up.
-      if (Integer.bitCount(silences[i]++) <= 1) {
-        context.send(BoardPartitionRef.to(context.key() + "." + i).report(round));
+      // One that seems empty speaks up if it is not. Letters to one that is cut off must not pile
+      // up.
+      if ((partitionChecksums[i] != 0 || isBehind[i]) && Integer.bitCount(silences[i]++) <= 1) {
+        context.send(BoardPartitionRef.to(context.key() + "." + i).report(round, betweenChecks));
       }
     }
     tellTallies(context, true);

@@ -5,9 +5,11 @@ import dev.tern.api.Instances;
 import dev.tern.api.Internal;
 import dev.tern.api.Query;
 import dev.tern.api.Ranking;
+import dev.tern.api.Recurrence;
 import dev.tern.api.Rejected;
 import dev.tern.api.Update;
 import dev.tern.api.UpdateContext;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
@@ -20,6 +22,8 @@ public class BoardPartition {
 
   /** How many scores are told at a time, in a recount. */
   private static final int PAGE = 1000;
+
+  private static final String UNASKED = "unasked";
 
   private Ranking scores = new Ranking();
   private ScoreChanges untold = ScoreChanges.none();
@@ -55,19 +59,36 @@ public class BoardPartition {
   /** For another round than its own, it tells all its scores again. */
   @Internal
   @Update
-  public void report(UpdateContext context, int asked) {
+  public void report(UpdateContext context, int asked, Duration betweenChecks) {
     if (asked != round) {
       round = asked;
       checksum = 0;
       untold = ScoreChanges.none();
       uncounted = Optional.of(Partitions.TOP);
     }
+    expectCheck(context, betweenChecks);
     passOn(context);
+  }
+
+  /** A collector that has been restored may not know of this partition, and so never ask it. */
+  private void expectCheck(UpdateContext context, Duration betweenChecks) {
+    if (scores.size() == 0) {
+      context.cancel(UNASKED);
+    } else {
+      // The next check may come twice as late as the last.
+      context.repeat(
+          UNASKED,
+          Recurrence.every(betweenChecks.multipliedBy(3)),
+          BoardPartitionRef.self().passOn());
+    }
   }
 
   @Internal
   @Update
   public void passOn(UpdateContext context) {
+    if (!untold.isEmpty()) {
+      expectCheck(context, BoardCollector.LEAST_BETWEEN_CHECKS);
+    }
     if (uncounted.isPresent()) {
       List<Ranking.Entry> page =
           scores.range(Partitions.placeOf(uncounted.get(), scores), PAGE + 1);

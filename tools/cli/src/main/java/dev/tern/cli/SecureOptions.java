@@ -18,6 +18,8 @@ import picocli.CommandLine.Option;
 
 /** How {@code tern up} secures a new cluster. */
 final class SecureOptions {
+  private static final String RULES = "security.rules";
+  private static final String ISSUERS = "security.issuers";
   private static final Map<String, ?> OWN_ACTORS =
       Map.of("actor", "*", "key", "{sub}", "methods", List.of("*", "@move"));
 
@@ -32,7 +34,7 @@ final class SecureOptions {
       names = "--rules",
       paramLabel = "FILE",
       description =
-          "A TOML file of [[security.rules]], which implies --secure (default: the sample's, or with --app, that each subject may query, update and move the actors of its own key).")
+          "A TOML file of [[security.rules]] and any [[security.issuers]], which implies --secure (default: the sample's, or with --app, that each subject may query, update and move the actors of its own key).")
   @Nullable Path rules;
 
   boolean wanted() {
@@ -42,12 +44,12 @@ final class SecureOptions {
   Map<String, Object> addTo(Map<String, Object> settings, boolean hostsSample) {
     Map<String, Object> all = new HashMap<>(settings);
     if (wanted()) {
-      all.put("security.rules", rules == null && !hostsSample ? List.of(OWN_ACTORS) : readRules());
+      all.putAll(rules == null && !hostsSample ? Map.of(RULES, List.of(OWN_ACTORS)) : read());
     }
     return all;
   }
 
-  private List<?> readRules() {
+  private Map<String, Object> read() {
     Map<String, Object> settings = new TreeMap<>();
     try (InputStream in =
         rules != null
@@ -60,15 +62,31 @@ final class SecureOptions {
       throw new LocalClusterException(
           "Cannot read the rules in " + rules + ": " + e.getMessage(), e);
     }
-    if (!(settings.remove("security.rules") instanceof List<?> found)) {
+    if (!(settings.get(RULES) instanceof List)) {
       throw new LocalClusterException(rules + " has no [[security.rules]]; see docs/security.md.");
     }
-    if (!settings.isEmpty()) {
+    var others =
+        settings.keySet().stream().filter(it -> !it.equals(RULES) && !it.equals(ISSUERS)).toList();
+    if (!others.isEmpty()) {
       throw new LocalClusterException(
-          "%s also has %s, and --rules takes only [[security.rules]]. Mend the spelling, or take that out."
-              .formatted(rules, String.join(", ", settings.keySet())));
+          "%s also has %s, and --rules takes only [[security.rules]] and [[security.issuers]]. Mend the spelling, or take that out."
+              .formatted(rules, String.join(", ", others)));
     }
-    return found;
+    if (rules != null && settings.get(ISSUERS) instanceof List<?> issuers) {
+      Path file = rules.toAbsolutePath();
+      settings.put(ISSUERS, issuers.stream().map(it -> withKeysBeside(file, it)).toList());
+    }
+    return settings;
+  }
+
+  /** Each node's own file lies in another folder. */
+  private static Object withKeysBeside(Path file, Object issuer) {
+    if (!(issuer instanceof Map<?, ?> fields && fields.get("keys") instanceof String keys)) {
+      return issuer;
+    }
+    Map<Object, Object> resolved = new HashMap<>(fields);
+    resolved.put("keys", file.resolveSibling(keys).toString());
+    return resolved;
   }
 
   private static void flatten(String prefix, Map<?, ?> table, Map<String, Object> into) {

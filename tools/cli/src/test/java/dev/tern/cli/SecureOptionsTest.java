@@ -23,6 +23,14 @@ class SecureOptionsTest {
   }
 
   @Test
+  void loginServicesArePassedOnWithTheKeysThatLieBesideTheFile() throws IOException {
+    assertThat(read(RULE + "[[security.issuers]]\nkeys = 'login.json'\nroles = []"))
+        .containsEntry(
+            "security.issuers",
+            List.of(Map.of("keys", folder.resolve("login.json").toString(), "roles", List.of())));
+  }
+
+  @Test
   void aByteOrderMarkIsSkipped() throws IOException {
     assertThat(read("\uFEFF" + RULE))
         .isEqualTo(Map.of("security.rules", List.of(Map.of("actor", "Player"))));

@@ -1,5 +1,7 @@
 package dev.tern.local;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.tern.core.call.Role;
@@ -29,6 +31,19 @@ record NodeAdmin(LocalNode node) {
 
   boolean ready() {
     return status("/readyz") == HttpURLConnection.HTTP_OK;
+  }
+
+  /** What the strictest probe says, which names all that the node waits for. */
+  String readiness() {
+    try {
+      HttpURLConnection request = open("GET", "/readyz?strict=true");
+      boolean isReady = request.getResponseCode() == HttpURLConnection.HTTP_OK;
+      try (InputStream body = isReady ? request.getInputStream() : request.getErrorStream()) {
+        return body == null ? "nothing" : new String(body.readAllBytes(), UTF_8).strip();
+      }
+    } catch (IOException silent) {
+      return "nothing (" + silent + ")";
+    }
   }
 
   Optional<Progress> leaveRegion(@Nullable String heir) {

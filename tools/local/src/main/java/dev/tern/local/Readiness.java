@@ -30,8 +30,11 @@ record Readiness(LocalCluster cluster) {
               return waiting.isEmpty();
             });
     if (!done) {
+      LocalNode late = cluster.node(waiting.getFirst());
       throw failure(
-          cluster.node(waiting.getFirst()), "is not ready after " + LIMIT.toSeconds() + " s");
+          late,
+          "is not ready after %d s, and its /readyz says %s"
+              .formatted(LIMIT.toSeconds(), new NodeAdmin(late).readiness()));
     }
   }
 
@@ -48,7 +51,12 @@ record Readiness(LocalCluster cluster) {
 
   private static String endOfLog(LocalNode node) {
     try {
-      List<String> lines = new String(Files.readAllBytes(node.log()), UTF_8).lines().toList();
+      // On a busy machine the long lines about stalls would crowd out all others.
+      List<String> lines =
+          new String(Files.readAllBytes(node.log()), UTF_8)
+              .lines()
+              .filter(it -> !it.contains("StallMonitor"))
+              .toList();
       return String.join("\n", lines.subList(Math.max(0, lines.size() - LOG_LINES), lines.size()))
           .indent(2);
     } catch (IOException e) {

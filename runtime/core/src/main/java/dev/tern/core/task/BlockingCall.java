@@ -154,7 +154,7 @@ final class BlockingCall<T> {
   }
 
   private Ending threw(Throwable thrown) {
-    String reason = failures.report(thrown, true);
+    String reason = isOneAttempt ? failures.ofAttempt(thrown) : failures.report(thrown, true);
     return isOneAttempt ? rejected(new GaveUp(reason)) : failure(thrown, reason);
   }
 

@@ -20,6 +20,7 @@ import dev.tern.core.shard.Shard;
 import dev.tern.core.state.ActorFailures;
 import dev.tern.core.task.RunPhase.Halted;
 import dev.tern.core.task.RunPhase.Returned;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
@@ -120,15 +121,29 @@ record TaskFailures(Shard shard, CallAttempt first) {
 
   /** Notes a result of blocking work that the log cannot hold. */
   void unlogged(String flaw) {
+    warn(
+        "",
+        "A crash or a move would leave %s stuck, since the result of its blocking work cannot be logged: %s"
+            .formatted(first.method(), flaw));
+  }
+
+  /** For work that has a policy. A checked exception is an outage that the policy expects. */
+  String ofAttempt(Throwable thrown) {
+    Throwable cause = thrown instanceof UncheckedIOException it ? it.getCause() : thrown;
+    if (cause instanceof RuntimeException || !(cause instanceof Exception)) {
+      return report(thrown, true);
+    }
+    String kind = cause.getClass().getSimpleName();
+    warn(
+        kind,
+        "An attempt at the work of %s failed with %s. Its like is logged once a minute."
+            .formatted(first.method(), cause.toString().replaceAll("\\p{Cntrl}", "?")));
+    return "its work failed with " + kind;
+  }
+
+  private void warn(String trouble, String line) {
     ActorMethod task = first.method();
-    shard
-        .host()
-        .failures()
-        .warn(
-            task.type().name(),
-            task.name(),
-            "A crash or a move would leave %s stuck, since the result of its blocking work cannot be logged: %s"
-                .formatted(task, flaw));
+    shard.host().failures().warn(task.type().name(), task.name() + trouble, line);
   }
 
   String report(Throwable thrown, boolean counted) {

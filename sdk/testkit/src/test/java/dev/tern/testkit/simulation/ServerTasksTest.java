@@ -64,7 +64,7 @@ final class ServerTasksTest {
       }
       @Task static FUTURE<Void> thrice(TaskContext it) {
         return it.blocking(Retry.attempts(3).pausing(Duration.ofSeconds(30), Duration.ofSeconds(30)), bank(it))
-            .exceptionally(e -> e.getClass().getSimpleName()).thenCompose(self(it)::note);
+            .exceptionally(e -> e.getClass().getSimpleName() + ": " + e.getMessage()).thenCompose(self(it)::note);
       }
       @Task static FUTURE<Void> unawaited(TaskContext it) {
         var _ = it.blocking(Retry.within(Duration.ofSeconds(100)), bank(it)).exceptionally(_ -> "gave up").thenCompose(self(it)::note);
@@ -281,7 +281,9 @@ final class ServerTasksTest {
     assertThat(attempts).isOne();
     bankIsDown = !recovers;
 
-    assertEndsWith("ana", recovers ? "c1;" : "GaveUp;");
+    assertEndsWith(
+        "ana",
+        recovers ? "c1;" : "GaveUp: attempt 3 was the last: its work failed with IOException;");
     assertThat(attempts).isEqualTo(recovers ? 2 : 3);
   }
 
