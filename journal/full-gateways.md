@@ -47,7 +47,22 @@ Three things would have held up a full loop, by reading.
 | 27,000 sockets on three nodes | 8,963 | 19 s | 38% |
 | 18,000 on fifteen | 1,656 | 5 s | 56% |
 
-Both runs were void, since the generator fell behind, and the first is from before these changes. **So it is not shown that those who stayed are on time.** A generator now has a lane for each 5,000 sockets, and each lane dials 500 a second.
+Both runs were void, since the generator fell behind, and the first is from before these changes. **So it is not shown that those who stayed are on time.** A generator now has a lane for each 5,000 sockets. For a time each lane dialled only 500 a second, and players watched a lighter query, as in the run of half a million below. Both have been undone.
+
+## The shipped clients, in crowds
+
+The clients' own tests script presence and pools, so each was run once against three real nodes, on a loaded machine. 1,200 clients of each kind, with their defaults, were present in rooms of 50, and watched one lobby at a value in 2 s. They idled for 20 s, and then each updated the lobby every 2 s for 30 s. A node was killed 12 s into that.
+
+| | TypeScript | C# |
+| --- | --- | --- |
+| updates confirmed; refused, rejected or in doubt | 17,339; 0 | 17,297; 0 |
+| the lobby's count | 17,339 | 17,297 |
+| watchers who ended on that count | 1,200 | 1,200 |
+| values for each, in 32 s | 16.3 | 16.3 |
+| `joined`, `left` while they were open | 1,200, 0 | 1,200, 0 |
+| `left` 6.5 s and 12.5 s after they closed | 0, 1,200 | 0, 1,200 |
+
+33,298 of those updates were pooled, and six repeats were found by their keys. The killed node did not hold the lobby's copy. These sockets had no TLS.
 
 ## The workload
 
@@ -88,3 +103,11 @@ One machine holds 27,000 sockets with their generators. On separate machines, do
 | the kill | 10,904 players were away, and the last came back after 45 s. 81,000 calls failed. Those who stayed were 15% on time |
 
 A node had 800 calls a second, so little was batched: threads woke about nine times for each call. The generators were too small, so only the count of sockets and the CPU mean much.
+
+After [its faults were mended](bugs/C9401-players-left-late-among-half-a-million.md), the workload ran three times on one region of three nodes, which shared four cores of a loaded machine with two generators. Each run had a kill, and none has times that mean anything.
+
+| sockets | and | result |
+| --- | --- | --- |
+| 9,000 | one generator stopped nine tenths of the time for 30 s | No violation. 3,122 players were away after the kill, and the last was back in 10 s. |
+| 4,500 | every node stopped four fifths of the time for 40 s | Every receipt had its verdict, and no connected player left. 43 were still present after 13 s, while their rooms could hardly run. The manual allows that, but the bench had not been told of the fault. |
+| 9,000 | the same, on a machine that was far busier | Hardly any connected, even before the nodes were stopped, and the generators never caught up. Unpaced dials need generators with cores to spare. |

@@ -8,6 +8,7 @@ This page checks both for the changes from `814d4ef0d` to `37f8e4b54`. The judge
 None is left.
 
 The four checks that this page called looser at `814d4ef0d` are all strict again: `RoomAudit`, `DirectoryCheckClient`, the seeds of `rollbacks`, and the job `LOOK_UP_OBJECT`.
+So is the load of the bench's sockets: its dials are no longer paced, and its players watch `read` again.
 So is `ReceiptWorkload`, which threw a socket away after its one update. The socket now reads, at its verdict and again within 5 s, and is held to the version that it was told.
 So are the audits of sleeping tasks, `TaskWorkload` and `CoinTransfers`, which put the clocks 30 days ahead before they waited. They now leap only to the latest time that some node's clock has shown, and first wait for the jobs that a plain letter starts.
 `TasksFinish` repeats the keys that were made for tasks before that leap, and no longer excuses one as too old. 800 fresh seeds of `calls` and 300 of `backups` passed so. The author of that change wrote these two lines.

@@ -1,6 +1,6 @@
 # T9401. A seed that failed, and four failures that were not traced
 
-**The seed is mended:** its check was wrong. The other four are open.
+**The seed is mended:** its check was wrong. Of the other four, the first two may be [C9401](C9401-players-left-late-among-half-a-million.md), and did not come again. The rest are open.
 
 ## The seed
 
@@ -18,7 +18,7 @@ None can be replayed.
 
 | failure | what is known |
 | --- | --- |
-| A run of the bench over sockets left 5 tentative answers with no verdict | The nodes were starved, and a third of the players could not connect. **If those verdicts never come, promise 5 is broken.** Nobody inquired with the receipts. |
-| `left` ran for 65 connected players in a starved run | It had no trace. Later runs showed [C9002](C9002-an-outage-in-a-leases-last-seconds-made-a-player-leave.md) and its limit, either of which would explain it. |
+| A run of the bench over sockets left 5 tentative answers with no verdict | The nodes were starved, and a third of the players could not connect. Nobody inquired with the receipts, and the bench counts a player who ends with no socket as one with no verdict. Hosts that never stopped shedding would also explain it: `WatchedFailoverTest` shows that. With nodes stopped four fifths of the time for 40 s, and with a generator stopped likewise, every receipt of the mended code had its verdict. |
+| `left` ran for 65 connected players in a starved run | It had no trace. Later runs showed [C9002](C9002-an-outage-in-a-leases-last-seconds-made-a-player-leave.md) and its limit, either of which would explain it. Those two runs of the mended code had no such leave. |
 | `OldDataIT#aRegionOfTheLastReleaseGainsGroupsWithItsNodes`, in its first run | A new node fell silent, with no line in its log, as it founded a store group. The growth waited for it. The next run passed. |
 | 21 of a region's 24 nodes were drained, twice, on four shared cores | One call of 6,152 was refused in the first run, and one took 4.9 s in the second. |
