@@ -83,6 +83,16 @@ That failing case was a real loss. A call had come to run its actor's overdue re
 | Splitting `OldDataIT` | Two cases with the same old disks would want the same ports. |
 | Cheaper starts of nodes | A node takes 11 CPU-seconds to become ready: 4 in its compilers, 2 in its main thread and 1.5 in its rehearsals. An AOT cache could save about a fifth, and would need training in each run. |
 
+## Where the time goes now
+
+A whole run with little beside it took 1,384 s: 59 s to build, 224 s for the lone tests, and real time until 1,245 s. `SimulationTest` ended last, 25 s after all else.
+So no change to virtual time alone can gain over 140 s, and 900 s needs more clusters at once, or shorter tests of them. Nothing was changed.
+
+On a crowded machine `SimulationTest` ended ten minutes after all else, having used over 3,800 CPU-seconds. It keeps its 8 threads and its pool's first cores to the end.
+It runs all its 650 seeds again with new numbers while any branch is unreached. How many such rounds it takes today was not found out. Smaller rounds would save time, but run fewer seeds.
+
+We guessed that tests in real time are starved because they share the runner's session with the simulations. A busy thread in such a session got 0.5 to 0.8 of a core beside four other sessions, and 0.36 in its own, on Linux 7.3. So they stay there.
+
 ## A trap
 
 Failsafe 3.6.1 ignores `-DskipTests`, so a build for lint alone ran every process test. The root POM now passes the property on.
