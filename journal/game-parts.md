@@ -38,6 +38,7 @@ At any difference the collector begins a new round, and each partition tells its
 Meanwhile a rank asks all 256 partitions, so it is slow and right. To keep the old counts until then would have halved what a tally holds.
 A check comes each minute, and half as often after each that found the board idle, up to a month. At first it asked all 256 partitions, and a season of two players then took 245 s in the test kit, on a crowded machine.
 Now it asks only those that have scores, and a partition that has scores and is not asked speaks up after three such periods.
+A like season then took 147 s at a load average of 150 to 190, which shows no sure gain. By reasoning, the rest is the five minutes a day around a dozen checks, which the kit does not skip.
 
 ## Measured
 

@@ -157,8 +157,9 @@ export class Connection {
     this.dial();
   }
 
-  /** Why there is no connection, for a call that gives up. */
-  unreachable(): string {
+  /** Why a call has had no answer, for one that gives up. */
+  whyUnanswered(): string {
+    if (this.current) return `${this.current.node} did not answer in time`;
     return this.region
       ? `no node of ${this.region} could be reached; to go to another region, make another client`
       : "no node could be reached";

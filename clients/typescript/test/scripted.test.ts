@@ -48,6 +48,15 @@ describe("against scripted nodes", { timeout: 60_000 }, () => {
     await assert.rejects(abandoned, InDoubt);
   });
 
+  test("a call that times out on a sound socket does not call its region unreachable", async (t) => {
+    const script = new Script(t, { timeoutMs: 10 });
+    const connected = script.client.verdict("a");
+    (await script.asked()).answer(CONFIRMED);
+    await connected;
+
+    await assert.rejects(script.client.actor(SingleLog, "k").append("a"), /did not answer in time/);
+  });
+
   test("an endless timeout does not end a call at once", async (t) => {
     const script = new Script(t, { timeoutMs: Infinity });
     const entries = script.client.actor(SingleLog, "k").entries();

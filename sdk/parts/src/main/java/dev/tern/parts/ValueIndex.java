@@ -26,19 +26,20 @@ public record ValueIndex(String name) {
   /** Sorts after every character that text may hold. */
   private static final String LAST = Character.toString(Character.MAX_CODE_POINT);
 
-  /** An id and its value. */
+  /** An id and its value. A number is given in decimal. */
   public record Hit(String id, String text) {
     /** The value, in an index of numbers. */
     public long number() {
-      return HexFormat.fromHexDigitsToLong(text) ^ Long.MIN_VALUE;
+      return Long.parseLong(text);
     }
   }
 
   /** Some of an index, in order of value and then of id. */
-  public record Range(String index, String from, String before) {
+  public record Range(String index, String from, String before, boolean ofNumbers) {
     /** The rest of it, for the next page. */
     public Range after(Hit last) {
-      return new Range(index, last.text() + GAP + last.id() + GAP, before);
+      String value = ofNumbers ? textOf(last.number()) : last.text();
+      return new Range(index, value + GAP + last.id() + GAP, before, ofNumbers);
     }
 
     /** Up to a thousand. */
@@ -55,7 +56,7 @@ public record ValueIndex(String name) {
                       .sorted(Partitions.BEST_FIRST)
                       .limit(most)
                       .map(it -> it.name().split(GAP, 2))
-                      .map(it -> new Hit(it[1], it[0]))
+                      .map(it -> new Hit(it[1], ofNumbers ? Long.toString(numberIn(it[0])) : it[0]))
                       .toList());
     }
   }
@@ -86,16 +87,16 @@ public record ValueIndex(String name) {
   }
 
   public Range startingWith(String prefix) {
-    return new Range(name, checked(prefix), prefix + LAST);
+    return new Range(name, checked(prefix), prefix + LAST, false);
   }
 
   /** Both ends are included. Text is in the order of its code points. */
   public Range between(String least, String most) {
-    return new Range(name, checked(least), checked(most) + "\1");
+    return new Range(name, checked(least), checked(most) + "\1", false);
   }
 
   public Range between(long least, long most) {
-    return between(textOf(least), textOf(most));
+    return new Range(name, textOf(least), textOf(most) + "\1", true);
   }
 
   private IndexPartitionRef.Letters partitionOf(String id) {
@@ -104,6 +105,10 @@ public record ValueIndex(String name) {
 
   private static String textOf(long number) {
     return HexFormat.of().toHexDigits(number ^ Long.MIN_VALUE);
+  }
+
+  private static long numberIn(String text) {
+    return HexFormat.fromHexDigitsToLong(text) ^ Long.MIN_VALUE;
   }
 
   private static String checked(String text) {

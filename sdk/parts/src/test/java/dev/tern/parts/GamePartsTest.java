@@ -91,6 +91,7 @@ final class GamePartsTest {
     List<Hit> page = some.first(east, 5).join();
     assertThat(page).extracting(Hit::id).containsExactly("p3", "p4", "p5", "p7", "p0");
     assertThat(page).extracting(Hit::number).containsExactly(-2L, -1L, 0L, 2L, 3L);
+    assertThat(page.getFirst().text()).isEqualTo("-2");
     assertThat(some.after(page.getLast()).first(east, 5).join())
         .extracting(Hit::id)
         .containsExactly("p8");
