@@ -1,6 +1,6 @@
 # Where the time goes at full size
 
-[The fourth run](#the-fourth-run) is the latest, and [what stands in the way](#what-stands-in-the-way) follows it.
+[The fifth run](#the-fifth-run) is the latest, and [what stands in the way](#what-stands-in-the-way) follows it.
 
 ## The question
 
@@ -220,13 +220,37 @@ It was of `b59900c7`, once: 54 servers of 6 or 7 cores and two loops, with a gro
 A standby's replicas now begin spread over its holder's nodes. With every standby ready and kept up, which no run has had, does the peak keep the rules of safety, and what does a call cost?
 Virginia holds two standbys, about 280 GB with its own data, so it needs 18 of these disks.
 
+## The fifth run
+
+**In short: it is the first run with standbys that counts, and it misses. Every rule of safety held, all five standbys stayed ready, and 7 calls failed of 141 million. But only 43% of players' updates were on time.**
+
+It was of `16333f65`, once: 63 servers of 5 to 7 cores, with two loops and about one group each, and one generator of 8 cores in each region. No disk fell below 13 GB free before the first fault, where one had been full.
+
+| phase | took | limit | half done | 90% and last | computing | sending | disk | stolen | idle | what they waited for, and why the last were last |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| loading | 411 s | 80 s | 407 s | 411 s | | | | | | Not traced again. The regions with the most actors were last. |
+| the peak from 60 to 120 s: a commit | p50 9.6 ms, p99 40 | 4 ms | | | 18% | 30% | 2% | 13% | 35% | 6 to 7 ms on the sound machines of frankfurt and singapore, and 9 to 15 in virginia, whose 18 hosts share 16 groups. |
+| a call, over the whole peak | p50 20 ms, p99 259 | 9 and 46 ms: the control's median figures | | | | | | | | At its host it took 9 ms. The bench blames slow syncs for 55% of late calls, loops for 22% and its generators for 14%. |
+| CPU | 156 µs a call, and 62 in tunnels | 15 µs | | | | | | | | Host loops 65, store loops with guests and shipping 34, logs 24, applying 7, readers 6. Threads woke 970,000 times a second. |
+| the kill, the pause, the power loss: the longest wait | 4.8, 3.2, 4.5 s | 0.9 s | | | | | | | | The longest were tasks. 5, 0 and 2 calls failed. |
+| reading back | under 150 s | 20 s | | | | | | | | Hosts refused reads as waking too many actors. |
+
+| | the fourth run | the fifth |
+| --- | --- | --- |
+| verdict | void | missed |
+| players' reads and updates on time | 50%, 34% | 60%, 43% |
+| calls that failed | 1,900 | 7 |
+| calls a second for each core that Tern used | 6,400, with one standby not kept up | 6,400 |
+| windows that the control missed, of 120 | 84 | 80 |
+
+The machines differ, so no row is the gain of a change. Tern missed 1,062 windows, and the control missed too in 719 of them. So a third of the misses are Tern's alone.
+
 ## What stands in the way
 
 | | the measurement | next |
 | --- | --- | --- |
-| The machines | The control, which is two round trips and a sync, missed 84 of 120 windows. Its p99 was 34 to 59 ms in every region, against a deadline of 20. | No design passes on these. Machines with cores of their own would show what Tern can do. |
-| The generators | The bench blames their lag for 36% of late calls. It follows their machines' steal. | Start more machines than are needed, and give the generators the soundest. |
-| Starved machines keep quiet shards | Eleven of 54 had over two cores stolen, and nine of those still served. | Hand shards over warm, so that moving is cheap. |
-| A group for each node | It saves a round trip, but logs take 23 µs a call where they took 7. | One log, one commit and one witness message for a node. |
-| A guest's replicas | A standby's groups all begin on three nodes, and one of those ran short. They spread too slowly. | Done since: they are [founded spread](standby-shipping.md#where-a-guest-store-begins). |
-| Failovers | 2.2 to 5.7 s | Trace the power loss. Copies wait out a lease of 750 ms. |
+| The machines | The control, which is two round trips and a sync, missed 80 of 120 windows. Its p99 was 26 to 61 ms in every region, against a deadline of 20. | No design passes on these. Machines with cores of their own would show what Tern can do. |
+| The generators | The bench blames their lag for 14% of late calls. It follows their machines' steal. | Start more machines than are needed, and give the generators the soundest. |
+| Starved machines keep quiet shards | Five of 63 had over two cores stolen, and three of those still served. | Hand shards over warm, so that moving is cheap. |
+| A group for each node | It saves a round trip, but logs take 24 µs a call where they took 7. | One log, one commit and one witness message for a node. |
+| Failovers | 3.2 to 4.8 s | Trace the tasks that wait longest. Copies wait out a lease of 750 ms. |
