@@ -40,7 +40,7 @@ A gateway that tells no sign of life for 12 s still [looks dead](C9002-an-outage
 **Cause** A shard's new owner gave every lease 7 s from its opening, for players to come back from an outage. It did so too when the last owner had handed the shard over, as the balancer has it do with no fault at all. And it first looked for alarms up to 1 s later, which made them seem held up.
 So `left` came up to 19 s after a close.
 
-**Fix** A shard that opens within 1.5 s of its giver being asked counts from when the region began to serve, and looks for alarms within 200 ms.
+**Fix** A shard that opens within 1.5 s of its giver being asked counts from when the region began to serve, and looks for alarms within 200 ms. A host that has only just started still waits longer, since it has yet to hear of the bans that hold reminders back.
 
 **Test** `MovedPresenceTest` saw `left` after 14.7 s without the fix.
 

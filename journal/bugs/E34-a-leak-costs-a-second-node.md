@@ -13,4 +13,6 @@ Since [E12](E12-a-ban-throws-away-accepted-work.md)'s fix, only stops for memory
 
 **Attacked** Only by reading the change, which found nothing.
 
+**Left** A node that has just started fires reminders before it is sure to know of the bans. In one run of `bad-code`, on cores overloaded five times over, the whole cluster was restarted. A held leaking reminder ran 1.2 s before its host heard of the ban, and ended that node. To have a new host ask for the bans, and hold its first alarms until it has them, was not built.
+
 **Found by** A reviewer who was trying to break a neighbouring fix.

@@ -35,6 +35,9 @@ public final class ReminderIndex {
   /** Few calls wait for a handover, and a late alarm is taken for a sign of an outage. */
   private static final int FIRST_LOOK_AFTER_HANDOVER_MS = 100;
 
+  /** A host is told of the bans that hold reminders back within a second of its first shard. */
+  private static final int BANS_KNOWN_MS = 1000;
+
   /**
    * An {@link ActorExpiry} goes by the shard's clock, of which a crash loses what was not saved.
    */
@@ -90,7 +93,9 @@ public final class ReminderIndex {
 
   /** Looks for the alarms that earlier owners set. */
   public void resume() {
-    int leastMs = shard.clock().wasHandedOver() ? FIRST_LOOK_AFTER_HANDOVER_MS : FIRST_LOOK_MS;
+    boolean prompt =
+        shard.clock().wasHandedOver() && shard.host().servingTime().hasServedHereFor(BANS_KNOWN_MS);
+    int leastMs = prompt ? FIRST_LOOK_AFTER_HANDOVER_MS : FIRST_LOOK_MS;
     shard.schedule(leastMs + loop.random().nextInt(leastMs), () -> expect(0));
   }
 

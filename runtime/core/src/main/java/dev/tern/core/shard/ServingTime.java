@@ -9,13 +9,20 @@ import dev.tern.core.port.Loop;
 public final class ServingTime {
   private final Loop loop;
   private long beganAtMs = Long.MAX_VALUE;
+  private long firstShardAtMs = Long.MAX_VALUE;
 
   public ServingTime(Loop loop) {
     this.loop = loop;
   }
 
   public void shardTaken() {
-    beganAtMs = Math.min(beganAtMs, loop.millis());
+    firstShardAtMs = Math.min(firstShardAtMs, loop.millis());
+    beganAtMs = Math.min(beganAtMs, firstShardAtMs);
+  }
+
+  /** Whether this host itself took its first shard at least so long ago. */
+  public boolean hasServedHereFor(long ms) {
+    return firstShardAtMs <= loop.millis() - ms;
   }
 
   /** Takes in a neighbour's {@link #elapsedMs}. */
