@@ -46,7 +46,17 @@ After any failure the source's leader, whoever that is by then, logs `Refuse` in
 ## Seeds
 
 The first 500 had 11 failures: seven of the erasure below, and four of the simulator. Then 1,780 ran on several commits, and three failed: one by the simulator's secret, one by a task's sleep under a
-wrong clock, and one by a standby that found no holder with room. A seed from another run found the purge that never ended. **No one commit has had 2,000.**
+wrong clock, and one by a standby that found no holder with room. A seed from another run found the purge that never ended. Then `15f54d115` passed 2,000 fresh ones in a row, from 211283697360.
+
+## Attacked
+
+Scripts had a deploy, a promotion, and the leave of the standby, the spare or the region itself each meet a full standby, two full holders, and one or both catching up after a cut, on stores that grow.
+All 180 runs kept the books, 160 of them on a build that [prunes](catching-up.md) whatever is 30 ms behind. `FullHoldersTest` keeps four. That build also ran 60 `mixed` seeds, which have backups and restores, with disks filled before each step. None lost anything, and four were slow:
+
+- Three leaves took over a minute, and ended within five and a half. A region remembers for five minutes that a former holder was short, and does not choose it meanwhile, even to replace one that is leaving.
+- One backup gave up with a clear error. It begins again whenever a standby's plan changes or groups are listed, and only six times.
+
+Reading found two losses, which scripts then showed: [R9501](bugs/R9501-giving-up-full-holders-dropped-marked-updates.md), which is mended, and [R9502](bugs/R9502-a-standby-alone-can-lack-a-shard-that-moved.md), which is not.
 
 ## From 3 nodes to 24 and back
 
@@ -57,7 +67,11 @@ wrong clock, and one by a standby that found no holder with room. A seed from an
 | 1 | 4,358 calls, none failed, the slowest 467 ms | 6,152 calls, **one refused** after 1.6 s |
 | 2 | 4,859 calls, none failed, the slowest 445 ms | 6,639 calls, none failed, the slowest **4.9 s** |
 
-Neither wait is explained. With six nodes, the slowest of 3,400 calls took 167 and 248 ms. The last doubling took 18 s from its plan to its last move.
+A third run had one refusal and six calls in doubt, of 10,395. All seven began in one millisecond, as the drains did, and timed out after 1.7 s. The three nodes that stayed had some 900 shards to open, and their starved loops opened 20 to 180 a second each.
+`DrainPacer` goes by a host's calls, so hosts with few give up all their shards at once. Pacing by the count of shards too would have spared those calls, and was not built. Nor was it run on cores of its own.
+Its slowest call, of 2.4 s, was the test's own doing: all its callers stood still while it started 21 commands in the same process. That is likely to be the 4.9 s too.
+
+With six nodes, the slowest of 3,400 calls took 167 and 248 ms. The last doubling took 18 s from its plan to its last move.
 
 ## Deleted rows
 
