@@ -21,4 +21,4 @@ None can be replayed.
 | A run of the bench over sockets left 5 tentative answers with no verdict | The nodes were starved, and a third of the players could not connect. Nobody inquired with the receipts, and the bench counts a player who ends with no socket as one with no verdict. Hosts that never stopped shedding would also explain it: `WatchedFailoverTest` shows that. With nodes stopped four fifths of the time for 40 s, and with a generator stopped likewise, every receipt of the mended code had its verdict. |
 | `left` ran for 65 connected players in a starved run | It had no trace. Later runs showed [C9002](C9002-an-outage-in-a-leases-last-seconds-made-a-player-leave.md) and its limit, either of which would explain it. Those two runs of the mended code had no such leave. |
 | `OldDataIT#aRegionOfTheLastReleaseGainsGroupsWithItsNodes`, in its first run | A new node fell silent, with no line in its log, as it founded a store group. The growth waited for it. The next run passed. |
-| 21 of a region's 24 nodes were drained, twice, on four shared cores | One call of 6,152 was refused in the first run, and one took 4.9 s in the second. |
+| 21 of a region's 24 nodes were drained, twice, on four shared cores | One call of 6,152 was refused in the first run, and one took 4.9 s in the second. [A third run traced both kinds](../store-growth.md#from-3-nodes-to-24-and-back): three starved nodes had some 900 shards to open at once, and the test had stalled its own callers. Nothing was changed. |
