@@ -1,6 +1,6 @@
 # T9401. A seed that failed, and four failures that were not traced
 
-**The seed is mended:** its check was wrong. Of the other four, the first two may be [C9401](C9401-players-left-late-among-half-a-million.md), and did not come again. The rest are open.
+**The seed is mended:** its check was wrong. Of the other four, the first two may be [C9401](C9401-players-left-late-among-half-a-million.md), and did not come again. The drain is traced and not mended, and the last is open.
 
 ## The seed
 
