@@ -123,6 +123,8 @@ The *starting design* that some pages depart from was a plan made before the cod
 - [The pace of a leave](leave-pace.md)
 - [Results of the builds up to 5bddda89](earlier-results.md)
 - [The lobby's drain at full size](full-size-drain.md)
+- [The lobby at full size](full-size-lobby.md)
+- [What things were measured to cost](measured-costs.md)
 - [Idle copies are not woken](idle-copies.md)
 - [Marks in turns](marks-in-turns.md)
 - [One round a beat](one-round-a-beat.md)

@@ -1,18 +1,98 @@
 # The bugs, worst first
 
 These are the bugs that were known in `675720e5` or `77c1a9ed`, and those that were found while they were being mended. [Earlier ones](../bugs.md) are in one table.
-Each page says how its bug showed, its cause, its fix and its test. [The known issues](../../README.md#known-issues) list those that are open,
+Each page says how its bug showed, its cause, its fix and its test. [The open ones](#the-open-ones) come first,
 and [the waits and refusals](../cost-of-safety.md) say what the fixes cost.
 
-Of 730 bugs, 611 are fixed, 15 are stated limits, 76 are partly fixed and 28 are open.
+Of 735 bugs, 620 are fixed, 15 are stated limits, 74 are partly fixed and 26 are open.
 A bug counts as partly fixed if its page admits that any of it is left, other than a limit that the manual states. The list is not complete: each area that was read closely gave more.
 
 A test class in the last column has a case that is marked `@ExpectedToFail` with the bug's id. `./tern bugs ID` runs [a script](../../tests/bugs/README.md) on real processes.
 The figures and causes on the page of an untried bug are from `675720e5`, unless it was found later. Its fix is only a lead.
 
+## The open ones
+
+Each of these is open, or fixed only in part. Its page says what is left.
+
+### Lost data and wrong answers
+
+- A standby that is read without its spare may lack shards that were moving to a new store group. They come from the last backup. [R9502](R9502-a-standby-alone-can-lack-a-shard-that-moved.md)
+- After a restore that takes back only some of a `SeasonBoard`'s actors, its quick ranks are off until its next count. [More](../game-parts.md)
+- Store nodes that retired before disk format 8 are told who replaced them only if they were founders. [KN10](KN10-unreleased-group-moves-forked-a-shard.md)
+- A field that was added before disk format 5 follows a change of its initial value, if a release of format 6 or 7 upgraded the cluster. [D113](D113-a-new-initial-value-changed-stored-actors.md)
+
+### Security
+
+- An unsecured cluster trusts whoever reaches it, and a node's key cannot be revoked singly. [KN11](KN11-in-an-unsecured-cluster-anyone-who-reaches-terns.md), [KN12](KN12-a-stolen-node-key-reads-and-changes-everything.md)
+- A player who can make a game's code spin or leak can hold up others. [E90](E90-a-burst-of-leaking-letters-ends-every-node.md), [E32](E32-a-ban-for-memory-sets-sound-letters-aside.md), [E11](E11-a-cut-limit-bans-honest-players.md), [E36](E36-a-banned-player-keeps-causing-stops.md), [E12](E12-a-ban-throws-away-accepted-work.md), [E22](E22-stops-that-earn-no-ban.md), [E35](E35-many-poisoned-backlogs-fill-a-loop.md)
+- Players within their rates can use up a shared actor's accounts, or fill disks. [M5](M5-players-use-up-accounts.md), [G6](G6-unraised-floor.md), [KN14](KN14-a-player-within-his-rate-can-fill-disks.md)
+- A flood makes bystanders late, or can use up the file descriptors. [X4](X4-large-updates-end-nodes.md), [KN13](KN13-a-flood-makes-bystanders-up-to-4-s.md), [X15](X15-connections-fail-replicas.md)
+- A forged receipt, or a task of disk format 4, leaves 130 bytes for good. [G40](G40-an-awaited-outcome-stays-for-good.md)
+
+### Crashes and hangs
+
+- Going back a build can freeze an actor whose new field shares a collection. [U2008](U2008-going-back-froze-actors.md)
+- With one node down, the other two wait for it after a second power loss, if both restart together, or if both restart on disks that were full. [KN15](KN15-with-a-zone-down-a-second-machine-that.md), [S3101](S3101-two-full-disks-mended-in-turn-wait-for-the-absent.md)
+- Blocking work that fills the heap between waits, or on its own threads, ends node after node. Work that fills it quickly can end one now and then. [E221](E221-a-tasks-work-ended-node-after-node.md)
+- A leak into a static field, or on the game's own thread, ends nodes. [E24](E24-a-static-leak-names-nobody.md), [E91](E91-leaks-on-several-nodes-at-once.md), [E10](E10-a-logged-memory-error-ends-nodes.md), [E15](E15-a-stop-skips-finally.md)
+- A long wait for a file, or for a monitor in a library, ends a node. [E23](E23-synchronized-ends-a-node.md), [T1](T1-a-blocked-letter-ends-every-node.md)
+- Blocking work of several kinds that spins inside the JDK can hold up all its node's other such work. [E5](E5-blocking-work-that-spins.md)
+- A slow load or static initializer costs its loop its shards. [E17](E17-a-slow-load-stalls-a-region.md), [E14](E14-a-stop-breaks-a-class.md), [E51](E51-a-wait-for-an-initializer-was-stopped.md), [L24](L24-an-update-of-seconds-is-never-decided.md)
+- An overloaded socket host's heap grows by about 30 MB a minute. [S880](S880-timers-keep-ended-epochs.md), [KN17](KN17-under-a-hot-actors-socket-players-a-starved.md)
+- While a region is away, and until it is restored, the others' disks fill with keys. [L23](L23-keys-pile-up-while-a-region-is-away.md)
+- Updates that wait at a ban, or for room for their letters, can hold up other large ones. Those that wait for an upgrade hold up a leave. [L40](L40-waiting-queues-stop-all-shared-actors.md), [K47](K47-an-unknown-type-blocks-a-leave.md)
+- Letters and trades wait without end for a region that is out of reach. [E19](E19-waiting-letters-close-their-sender.md), [KN18](KN18-a-letter-whose-receiver-stays-out-of-reach.md)
+- Large handovers that end together can overflow one commit, and their shard is loaded again. One that fails on such data of an earlier build is not healed. [M3](M3-trim-too-large.md)
+- Overload can make each node of a region fail one probe. [K49](K49-ready-with-hung-disks.md)
+- A slow fence can power off a new region of the same name. [X220](X220-an-overtaken-lose-powered-off-the-namesake.md)
+- The name of each actor whose letters wait stays in memory, and a damaged row fails its shard in a restore. [X1001](X1001-trouble-that-is-still-unbounded.md)
+
+### Refused, late or doubtful answers
+
+- While a region of three is away, new names stop if one of the directory's four other members is down too. A one-region cluster's directory is not rebuilt in place. [More](../directory-members.md)
+- The full evening peak has never met its deadlines, and other aims of speed are missed. [KN19](KN19-the-target-load-has-never-met-its-deadlines.md), [KN29](KN29-after-a-failover-with-17-million-actors-on.md), [KN34](KN34-stated-aims-are-missed-2-times-the-last.md)
+- In a build with a `@Survives` method, a region whose standby and spare are both away, or both lack disk, sends nothing abroad, not even what restarted regions wait to hear from it. [T9001](T9001-verdicts-stop-while-standby-and-spare-lack-disk.md)
+- A first read of a shared actor can be refused beside a link that flaps. [P-21](P-21-a-first-read-is-refused-beside-a-flapping-link.md)
+- A few calls fail when 21 of a region's 24 starved nodes are drained together. [T9401](T9401-failures-that-were-not-mended.md)
+- A lookup in an index of a million entries is twenty times slower than in one of a thousand. [More](../game-parts.md)
+- Shipping to a standby does not take turns on its link, so over a thin one calls can wait behind it. [More](../link-flow.md)
+- While standbys are behind, moves, tasks and verdicts abroad wait for up to 30 s. In a short peak, about 50 calls then fail, and some wait for 6 s. [T2002](T2002-calls-fail-in-the-peaks-faults.md)
+- With standbys, a task of three steps between regions over 200 ms apart can end in doubt with no fault. [P-17](P-17-standbys-make-a-task-run-out-of-time.md)
+- Replicas stay on a slow machine, so two slow members slow their group. [More](../slow-machines.md)
+- No node has held 100,000 sockets, and it is not shown that players stay on time while a dead node's come back. [More](../full-gateways.md)
+- A node that is short of CPU answers later than 2 s. [L9](L9-late-answers-at-a-restart-and-in-a-flood.md), [KN30](KN30-the-audits-secure-failed-over-1-of-one.md)
+- A call can fail in a rolling upgrade. [KN20](KN20-a-call-fails-in-a-rolling-upgrade.md), [P-13](P-13-a-task-is-in-doubt-as-a-node-stops.md)
+- A hot actor's backlog can stall, or have tentative updates refused. [KN21](KN21-with-750000-updates-a-second-22-million-queued.md), [KN22](KN22-tentative-updates-are-refused-when-a-region-outruns.md), [KN27](KN27-after-a-partition-the-first-verdict-waits-06.md)
+- A region that restarts waits for absent regions, or for its witnesses. [KN23](KN23-a-region-that-restarts-while-another-is-out.md), [S221](S221-an-idle-host-learns-late-of-a-cold-start.md), [S131](S131-witnesses-that-share-no-node.md)
+- A tentative update that was answered while the store was late is rejected as lost after a power cut. [KN24](KN24-a-tentative-update-is-rejected-as-lost-after.md)
+- A client that was away for 20 minutes may never hear a verdict. [M20](M20-a-long-absence-loses-the-verdict.md)
+- After a failover in a partition, actors whose unsaved views were too large to mirror refuse calls. [M2101](M2101-a-large-copy-refuses-all-through-a-partition.md)
+- A region whose lease has run out can be backed up only once it is stopped. [O2004](O2004-a-region-without-its-lease-cannot-be-backed-up.md)
+- A region without its store, or most of its nodes, refuses some tentative calls. [M11](M11-no-store-no-cold-copies.md), [M74](M74-a-stand-in-refuses-a-recent-client.md), [M171](M171-two-nodes-and-no-store.md), [M10](M10-two-hosts-serve-one-copy.md)
+- In a cut, one unsavable or spinning update keeps others out. [M34](M34-unsavable-update-keeps-others-out.md), [KN25](KN25-in-a-cut-off-region-a-sound-update.md)
+- A leaving region refuses some tentative calls. [M12](M12-a-leaving-region-refuses-updates.md)
+- Tentative calls can be late after a crash, a move or a cut, or on slow disks. [M80](M80-a-late-shard-and-a-late-sequencer.md), [L61](L61-a-tentative-answer-waits-for-a-slow-disk.md), [L62](L62-each-copy-waits-after-a-move.md), [KN26](KN26-for-some-7-s-after-a-cut-with.md)
+- A task is in doubt if another region asks for its actor. [P-11](P-11-a-move-runs-out-of-time-behind-tasks.md)
+- Calls end in doubt after most of a region's clocks have gone back. [KN28](KN28-calls-end-in-doubt-after-most-of-a.md)
+- A promoted region can be declared lost only while its holder is stopped. [R1001](R1001-a-promoted-region-cannot-be-lost-alone.md)
+- A promotion may take over 60 s if the standby was far behind. [KN32](KN32-a-promotion-can-be-slow.md)
+- Traffic does not go round a link that is only slow or lossy. [KN33](KN33-no-detour-round-a-slow-link.md)
+- `tern check` and a node do not make the same checks of a build. [U17](U17-libraries-load-differently.md), [D160](D160-a-drop-after-going-back-spared-the-wrong-build.md), [D21](D21-old-build-with-the-same-schema.md), [U60](U60-an-old-build-in-an-up-to-date-region.md)
+- A letter or update that a release before `77c1a9ed` stored without a field is not run. [K11](K11-old-caller-erased-a-component.md)
+- Some rejections and record constructors are very slow, and some sound states are called unsavable. [U1](U1-rejected-update-kept-its-change.md), [D220](D220-a-library-record-cost-a-load-for-each-update.md), [D121](D121-records-that-loading-makes-again-were-rejected.md)
+- `tern up --postgres` was once not ready on a busy machine. One cause is mended, and may not have been that one. [KN39](KN39-tern-up-postgres-is-sometimes-not-ready-on.md)
+
+### Gaps in the checks
+
+- `./tern promises` breaks two lines of service, and leaves 37 unexercised. [KN37](KN37-the-check-of-the-promises-is-not-clean.md), [KN42](KN42-the-check-of-the-promises-leaves-37-lines.md)
+- Neither `./tern mutate` nor `./tern audit` has passed whole. [T4](T4-planted-bugs-that-nothing-catches.md), [T5](T5-the-audit-passes-broken-promises.md)
+- A few checks are looser than they were, or their failures were never traced. [WC1](WC1-checks-that-were-loosened.md), [more](../replaced-tests.md#checks-that-are-looser-than-they-were)
+- No seed reaches a real standby's filling, a dozing host or detours. [KN43](KN43-no-seed-reaches-ticks-events-presence-or-a.md)
+- Some failures were seen once, and never explained. [KN40](KN40-seen-once-and-never-explained-a-nodes-port.md), [T2001](T2001-tests-that-failed-in-an-overloaded-run.md), [T1001](T1001-two-tests-failed-once-on-saturated-cores.md)
+
 ## What is next
 
-[The status](../status.md) has the work in hand. The README lists every open bug. The losses and wrong answers come first. Then, in this order:
+[The status](../status.md) has the work in hand. The losses and wrong answers come first. Then, in this order:
 
 1. **Worse than in `77c1a9ed`:** P-19, T2002 and P-17, which came with standbys as the default, and the rest of M2101. Since the last change for T2002, two of three peaks had about 20 more refusals, which is untraced.
 2. **Nodes that end, and hangs:** an attempt at the rest of E221 failed. E91, T1, E23, L23, E19, KN18 and S3101 have had none. S880 and KN17 have not been run since [the host's budget](../memory-budget.md).
@@ -326,7 +406,7 @@ These are suspicions from reading, or places where nobody has looked.
 | [E91](E91-leaks-on-several-nodes-at-once.md) | Leaking letters that run on several nodes at once end more than one. | **open, tried** | `BannedLettersTest` |
 | [E37](E37-a-stop-strands-a-task.md) | One stop left a task part done for good. | fixed | |
 | [E11](E11-a-cut-limit-bans-honest-players.md) | Two calls of one player got a method banned for all. A service's slow call can still be rejected in a burst of stops. | **partly fixed** | `QuarantineTest` |
-| [E13](E13-one-player-bans-a-method-for-all.md) | One player had a method banned for good through others' calls. | **partly fixed** | |
+| [E13](E13-one-player-bans-a-method-for-all.md) | One player had a method banned for good through others' calls. | fixed | |
 | [E18](E18-dead-letters-close-a-hub.md) | Letters to nowhere closed a hub to everybody. | fixed | |
 | [E22](E22-stops-that-earn-no-ban.md) | Stops in watches and interceptors earned no ban. | **partly fixed** | |
 | [E5](E5-blocking-work-that-spins.md) | Blocking work that spun stopped all other blocking work on its node, and every busy sequencer. Five runs for each core that spin inside the JDK still hold it up. | **partly fixed** | `BlockingRunTest` |
@@ -800,7 +880,7 @@ These are suspicions from reading, or places where nobody has looked.
 | [B8005](B8005-a-local-restore-picks-the-old-name.md) | `tern up --restore` picks the name of the backup's own cluster, and is refused. | fixed |
 | [E8001](E8001-a-query-that-had-succeeded-timed-out.md) | A query that had succeeded timed out in the next run. | fixed |
 | [E8002](E8002-work-that-was-not-awaited-was-forgotten.md) | Work that was not awaited was forgotten. | fixed |
-| [E8003](E8003-a-rejection-hid-a-bug.md) | A rejection hid a bug in its refund, or in its neighbour. | **partly fixed** |
+| [E8003](E8003-a-rejection-hid-a-bug.md) | A rejection hid a bug in its refund, or in its neighbour. | fixed |
 | [E8004](E8004-the-copy-of-a-result-answered-otherwise.md) | The copy of a result of work answered otherwise. | fixed |
 | [E8005](E8005-a-card-was-charged-at-every-retry.md) | Behind a generic helper, a card was charged at every retry. | fixed |
 | [E8006](E8006-a-rollout-dropped-confirmed-values.md) | A rollout dropped values that were confirmed after the count. | fixed |
@@ -818,17 +898,22 @@ These are suspicions from reading, or places where nobody has looked.
 | [A9004](A9004-an-abandoned-copy-kept-its-room.md) | A copy that was abandoned kept its room on the disk. | fixed |
 | [A9005](A9005-a-log-from-before-the-restore-granted-names.md) | A directory's log from before the restore granted names, and one got two owners. | fixed |
 | [C9001](C9001-a-silent-player-leaves-late-if-his-node-dies.md) | A silent player leaves late if his node dies before it has noticed. | fixed |
-| [R9101](R9101-a-restart-on-old-disks-tears-the-standbys-cut.md) | A restart on old disks can tear the standby's cut. | **partly fixed** |
+| [R9101](R9101-a-restart-on-old-disks-tears-the-standbys-cut.md) | A restart on old disks can tear the standby's cut. | fixed |
 | [S3110](S3110-a-shard-that-only-read-missed-an-old-database.md) | A shard that only read never found out that its database had gone back. | fixed |
 | [T9001](T9001-verdicts-stop-while-standby-and-spare-lack-disk.md) | Verdicts abroad stop while a region's standby and spare both lack disk. | **partly fixed** |
 | [B9101](B9101-a-restored-region-never-served-some-shards.md) | A restored region never served a third of its shards. | fixed |
 | [R9102](R9102-a-second-letter-waits-when-a-standby-goes-early.md) | A second letter waits a second if a standby goes soon after the start. | fixed |
 | [C9002](C9002-an-outage-in-a-leases-last-seconds-made-a-player-leave.md) | An outage in a lease's last seconds made a connected player leave. | fixed |
 | [E9401](E9401-a-sleeper-missed-a-step-of-the-clock.md) | A task that slept with its mark missed a step of the clock. | fixed |
-| [M9401](M9401-a-pooled-update-gets-a-second-deadline.md) | A pooled update gets a second deadline. | **open** |
-| [T9401](T9401-failures-that-were-not-mended.md) | A seed that still fails, and four failures that were not traced. | **open** |
-| [C9401](C9401-players-left-late-among-half-a-million.md) | Among half a million sockets, players were still present 13 s after they had gone. | **open** |
-| [B9401](B9401-a-restore-left-two-sleeping-tasks-half-done.md) | After a whole restore, two sleeping tasks stayed half done. | **open** |
+| [M9401](M9401-a-pooled-update-gets-a-second-deadline.md) | A pooled update gets a second deadline. | fixed |
+| [T9401](T9401-failures-that-were-not-mended.md) | A seed that still fails, and four failures that were not traced. | **partly fixed** |
+| [C9401](C9401-players-left-late-among-half-a-million.md) | Among half a million sockets, players were still present 13 s after they had gone. | fixed |
+| [B9401](B9401-a-restore-left-two-sleeping-tasks-half-done.md) | After a whole restore, two sleeping tasks stayed half done. | fixed |
+| [R9401](R9401-a-new-build-and-a-dead-region-waited-for-each-other.md) | A region that never came back from a stop for a new build could not be promoted. | fixed |
+| [R9501](R9501-giving-up-full-holders-dropped-marked-updates.md) | Giving up holders that lack disk dropped confirmed marked updates. | fixed |
+| [R9502](R9502-a-standby-alone-can-lack-a-shard-that-moved.md) | A standby that is read without its spare can lack a shard that has just moved. | **open** |
+| [T9501](T9501-a-transport-test-raced-with-its-own-reader.md) | A transport test raced with its own reader. | fixed |
+| [P-21](P-21-a-first-read-is-refused-beside-a-flapping-link.md) | Beside a flapping link, the first read of an unused shared actor was refused. | **open** |
 
 ## Other names of the same bugs
 
