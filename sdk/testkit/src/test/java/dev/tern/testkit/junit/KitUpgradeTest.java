@@ -47,8 +47,9 @@ final class KitUpgradeTest {
           %s
           @Update public void sign(String name) { names.add("old " + name); }
         }
-        """;
-    Path file = Files.writeString(folder.resolve("Guestbook.java"), source.formatted(field));
+        """
+            .formatted(field);
+    Path file = Files.writeString(folder.resolve("Guestbook.java"), source);
     assertThat(
             ToolProvider.getSystemJavaCompiler()
                 .run(null, null, null, "-proc:full", "-d", folder.toString(), file.toString()))
