@@ -5,9 +5,11 @@ import dev.tern.api.Instances;
 import dev.tern.api.Internal;
 import dev.tern.api.Query;
 import dev.tern.api.Ranking;
+import dev.tern.api.Recurrence;
 import dev.tern.api.Rejected;
 import dev.tern.api.Update;
 import dev.tern.api.UpdateContext;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
@@ -18,8 +20,18 @@ public class BoardPartition {
   /** The entries on both sides of one, and how many come before that. */
   public record Window(int before, List<Ranking.Entry> entries) {}
 
+  /** How many scores are told at a time, in a recount. */
+  private static final int PAGE = 1000;
+
+  private static final String UNASKED = "unasked";
+
   private Ranking scores = new Ranking();
   private ScoreChanges untold = ScoreChanges.none();
+  private int round;
+  private long checksum;
+
+  /** The first entry that a recount has yet to come to. */
+  private Optional<Ranking.Entry> uncounted = Optional.empty();
 
   /** Returns his best score. */
   @Update
@@ -32,7 +44,7 @@ public class BoardPartition {
       return best.get();
     }
     scores.put(player, score);
-    changed(context, new ScoreChanges(List.of(score), best.stream().toList()));
+    changed(context, player, List.of(score), best.stream().toList());
     return score;
   }
 
@@ -40,7 +52,34 @@ public class BoardPartition {
   public void remove(UpdateContext context, String player) {
     if (scores.scoreOf(player).orElse(null) instanceof Long best) {
       scores.remove(player);
-      changed(context, new ScoreChanges(List.of(), List.of(best)));
+      changed(context, player, List.of(), List.of(best));
+    }
+  }
+
+  /** For another round than its own, it tells all its scores again. */
+  @Internal
+  @Update
+  public void report(UpdateContext context, int asked, Duration betweenChecks) {
+    if (asked != round) {
+      round = asked;
+      checksum = 0;
+      untold = ScoreChanges.none();
+      uncounted = Optional.of(Partitions.TOP);
+    }
+    expectCheck(context, betweenChecks);
+    passOn(context);
+  }
+
+  /** A collector that has been restored may not know of this partition, and so never ask it. */
+  private void expectCheck(UpdateContext context, Duration betweenChecks) {
+    if (scores.size() == 0) {
+      context.cancel(UNASKED);
+    } else {
+      // The next check may come twice as late as the last.
+      context.repeat(
+          UNASKED,
+          Recurrence.every(betweenChecks.multipliedBy(3)),
+          BoardPartitionRef.self().passOn());
     }
   }
 
@@ -48,10 +87,23 @@ public class BoardPartition {
   @Update
   public void passOn(UpdateContext context) {
     if (!untold.isEmpty()) {
-      String board = context.key().substring(0, context.key().lastIndexOf('.'));
-      context.send(BoardCollectorRef.to(board).collect(untold));
-      untold = ScoreChanges.none();
+      expectCheck(context, BoardCollector.LEAST_BETWEEN_CHECKS);
     }
+    if (uncounted.isPresent()) {
+      List<Ranking.Entry> page =
+          scores.range(Partitions.placeOf(uncounted.get(), scores), PAGE + 1);
+      page.stream().limit(PAGE).forEach(it -> untold.added().add(it.score()));
+      uncounted = page.stream().skip(PAGE).findFirst();
+    }
+    if (uncounted.isPresent()) {
+      ScoreChanges.passOnSoon(context, BoardPartitionRef.self().passOn());
+    }
+    checksum += untold.checksum();
+    int number = Integer.parseInt(context.key().substring(context.key().lastIndexOf('.') + 1));
+    context.send(
+        BoardCollector.above(context)
+            .collect(number, new ScoreReport(round, untold, checksum, uncounted.isEmpty())));
+    untold = ScoreChanges.none();
   }
 
   @Query
@@ -71,8 +123,20 @@ public class BoardPartition {
     return new Window(place, scores.range(first, place - first + Partitions.checkedRows(from)));
   }
 
-  private void changed(UpdateContext context, ScoreChanges change) {
-    if (untold.hold(change, context, BoardPartitionRef.self().passOn())) {
+  private List<Long> counted(String player, List<Long> ofHis) {
+    return uncounted.isEmpty()
+        ? ofHis
+        : ofHis.stream()
+            .filter(
+                it ->
+                    Partitions.BEST_FIRST.compare(new Ranking.Entry(player, it), uncounted.get())
+                        < 0)
+            .toList();
+  }
+
+  private void changed(UpdateContext context, String player, List<Long> added, List<Long> removed) {
+    ScoreChanges change = new ScoreChanges(counted(player, added), counted(player, removed));
+    if (!change.isEmpty() && untold.hold(change, context, BoardPartitionRef.self().passOn())) {
       passOn(context);
     }
   }

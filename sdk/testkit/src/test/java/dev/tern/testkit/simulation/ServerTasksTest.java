@@ -14,6 +14,7 @@ import dev.tern.core.shard.HostStats;
 import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.treasury.TreasuryType;
 import dev.tern.testkit.world.SimLinks;
+import dev.tern.testkit.world.World;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
@@ -56,13 +57,14 @@ final class ServerTasksTest {
             .thenApply(_ -> "rested");
       }
       @Task static FUTURE<Void> awaitNap(TaskContext it) { return ShopRef.of(it, "bo").nap().thenCompose(self(it)::note); }
+      @Task static FUTURE<Void> awaitAwait(TaskContext it) { return ShopRef.of(it, "cy").awaitNap().thenCompose(_ -> self(it).note("too")); }
       @Task static FUTURE<Void> race(TaskContext it) {
         return it.blocking(bank(it)).applyToEither(it.sleep(Duration.ofSeconds(40)).thenApply(_ -> "late"), said -> said)
             .thenCompose(self(it)::note);
       }
       @Task static FUTURE<Void> thrice(TaskContext it) {
         return it.blocking(Retry.attempts(3).pausing(Duration.ofSeconds(30), Duration.ofSeconds(30)), bank(it))
-            .exceptionally(e -> e.getClass().getSimpleName()).thenCompose(self(it)::note);
+            .exceptionally(e -> e.getClass().getSimpleName() + ": " + e.getMessage()).thenCompose(self(it)::note);
       }
       @Task static FUTURE<Void> unawaited(TaskContext it) {
         var _ = it.blocking(Retry.within(Duration.ofSeconds(100)), bank(it)).exceptionally(_ -> "gave up").thenCompose(self(it)::note);
@@ -171,6 +173,24 @@ final class ServerTasksTest {
     assertEndsWith("far", "before;after;");
   }
 
+  @Test
+  void aSleepBeginsThoughTheClocksNeverComeToRest() {
+    deploy(Instances.SINGLE, 60);
+    swingTheClocks(-3_600_000, 7_200_000);
+    scenario.world.runForMs(5000);
+    call("ana", "nap");
+    scenario.world.runForMs(55_000);
+    assertThat(notes("far")).isEqualTo("before;");
+
+    assertEndsWith("far", "before;after;");
+  }
+
+  /** Steps them all now, and then to and fro by {@code nextMs}, each time before they settle. */
+  private void swingTheClocks(long nowMs, long nextMs) {
+    scenario.cluster.nodes().forEach(it -> it.process().stepWallClock(nowMs));
+    scenario.world.after(20_000 * World.MS, () -> swingTheClocks(nextMs, -nextMs));
+  }
+
   @ParameterizedTest
   @EnumSource
   void aSleepEndsOnceAClockThatWasBehindIsSetRight(Instances kind) {
@@ -201,6 +221,22 @@ final class ServerTasksTest {
     call("ana", "awaitNap");
 
     assertEndsWith("ana", "rested;");
+    assertThat(notes("far")).isEqualTo("before;after;");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void andSoMayAThirdForDays(Instances kind) {
+    deploy(kind, 10 * 86_400);
+    call("ana", "awaitAwait");
+
+    for (int day = 0; day < 10; day += 2) {
+      scenario.world.leapMs(2 * 86_400_000L);
+      scenario.world.runForMs(100_000);
+    }
+
+    assertEndsWith("ana", "too;");
+    assertThat(notes("cy")).isEqualTo("rested;");
     assertThat(notes("far")).isEqualTo("before;after;");
   }
 
@@ -245,7 +281,9 @@ final class ServerTasksTest {
     assertThat(attempts).isOne();
     bankIsDown = !recovers;
 
-    assertEndsWith("ana", recovers ? "c1;" : "GaveUp;");
+    assertEndsWith(
+        "ana",
+        recovers ? "c1;" : "GaveUp: attempt 3 was the last: its work failed with IOException;");
     assertThat(attempts).isEqualTo(recovers ? 2 : 3);
   }
 

@@ -14,7 +14,6 @@ import dev.tern.core.caller.CallerSettings;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
 import dev.tern.transport.Endpoint;
-import dev.tern.transport.PacedQueue;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -115,12 +114,7 @@ final class LoadClient {
     if (players != null) {
       var around =
           new PlayerClient.Surroundings(
-              (Endpoint) loop(),
-              new PacedQueue(loop(), 1),
-              players,
-              region,
-              this::attemptEnded,
-              this::fail);
+              (Endpoint) loop(), players, region, this::attemptEnded, this::fail);
       sockets = new SessionSockets(this, around, ownSessions);
     }
   }
@@ -219,6 +213,11 @@ final class LoadClient {
 
   double nowMs() {
     return clock.nowMs();
+  }
+
+  /** Every call that was due before this time has been made. */
+  int playedMs() {
+    return nextMs;
   }
 
   Loop loop() {
