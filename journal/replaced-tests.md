@@ -6,20 +6,20 @@ Earlier changes were read in the same way. This page has them at `d85df2907`, `8
 
 ## Checks that are looser than they were
 
-Both were changed after they had failed.
+It was changed after it had failed.
 
 | check | what it no longer catches | what would restore it |
 | --- | --- | --- |
 | `CutOffRegionServes` | While a region's store is in trouble, and for 4 s after, a refusal is excused if the store has had a cold start since the copy last served. Before, that took a new epoch within those 4 s. So a shard that is slow to open between two outages now passes. [T9401](bugs/T9401-failures-that-were-not-mended.md) has the seed. | Only a change of the product, so that copies serve on through a cold start. The old check demanded more than was built: `c06151e8` says too that a cold start ends every epoch. But the promises did not list that refusal, and now do. |
-| R73's "a state that never was" | It demanded that a restored list be a prefix of the old one. Tasks and tentative updates now go on after a restore, so a tail of those is rightly allowed, each once. But the tail's order is not judged. Two updates that one region had accepted, or one socket had sent, could change places. | Judge R9 and R31 on each restored list, and plant such a swap. |
 
-The four that this page called looser at `178e68d5d` are strict again.
+The four that this page called looser at `178e68d5d` are strict again, and so is a later one.
 
 | check | now |
 | --- | --- |
 | The audits of sleeping tasks, `TaskWorkload` and `CoinTransfers` | They step the clocks only until none is behind a time that some node has shown. The first also waits beforehand for the jobs that a plain letter starts. The market's audit still leaps 30 days, as it always did, but shares no seed with the tasks'. |
 | `TasksFinish` | It repeats the keys that were made for tasks before that step, and excuses none as too old. |
 | The load of the bench's sockets | Dials are not paced, and players watch the same `read` as before. |
+| R73's "a state that never was" | It demanded that a restored list be a prefix of the old one. Tasks and tentative updates now go on after a restore, so a tail of those is allowed, each once, and in the order of its region and its socket. |
 | `ReceiptWorkload` | A socket reads at its verdict and again within 5 s, and is held to the version that it was told. |
 
 ## The other replacements
