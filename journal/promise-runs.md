@@ -1553,3 +1553,27 @@ A scenario's cores were saturated for 89 of 3,135 s in all, and for 21 s in `pow
 | The other 28 | Clean. |
 
 Promotions lost ordinary updates, as R101 allows: 7 in `destroyed` and 6 in `spared`, all from the last 33 ms. In `outlived` and `leased` they lost 489 and 585, which the old site confirmed after it was cut off.
+
+## Run 19: `178e68d5`, in part
+
+35 of the 46 scenarios, once each: 1,946,060 answers and 190 faults. `sleepers` and `lobby` were the first trials of those scenarios. The machine's load average was 80 to 260, and the cores of nearly every scenario were saturated throughout,
+by other work and by planted bugs that were tried beside it. So the run tells of safety, and not of time. Not run: `calm`, `restarts`, `alone`, `five`, `zone`, `away`, `detour`, `gone`, `rot`, `postgres` and `pairs`.
+
+**Tern lost no confirmed update and gave no wrong answer.** 76 lines held, 13 broke and 54 were not exercised.
+
+| lines | where | whose fault |
+| --- | --- | --- |
+| R1.a in 1, and so R6.a, R8 and R58; R14 in 2 | `sleepers` | The check's. Repeats of calls that had never arrived began tasks of 12 s, and their actors were read back within 8 s. It now waits for those too. |
+| R14 in 1 | `lost` | The check's. It judged a doubt that it had never retried, and now retries it. |
+| R73 in 6, before its check was replaced | `backup` | The check's. Tasks and tentative updates now [go on after a restore](replaced-tests.md). |
+| R5.d in 12 of 265,098 | `power`, `disks`, `clients` | Tern's, by its documented exceptions. One was answered while commits took over 100 ms, just before all power was cut. Eleven took 0.8 to 4.5 s to be answered, had no result, and were rejected as lost or overtaken. |
+| R5.a in 1 | `lossy` | Tern's: [P-21](bugs/P-21-a-first-read-is-refused-beside-a-flapping-link.md). |
+| R37 in 75 of 928 | `regions` | Tern's. The last phase of a leave lasted 9 s, and refused 73 of them: [M12](bugs/M12-a-leaving-region-refuses-updates.md). |
+| R60 in 6 of 31,601 | `upgrade` | Tern's. Tasks were in doubt, as in [P-17](bugs/P-17-standbys-make-a-task-run-out-of-time.md). |
+| R2.c in 66, R22 in 219, R4 in 196, R5.a in 7, R6.b in 9,191 | 13 scenarios | Starved cores, on which a node took up to a minute to start. Most failures say "this node is behind". They were not traced one by one. |
+
+### Planted bugs
+
+`./tern mutate` was given 78 of the 79 bugs that had been planted since `c06151e8`, on `683b66ec`. Their named tests caught 76. `task-work-logged-late` was stopped unfinished, and `task-unlogged-work-redone`, which names no test, was not tried. Nor were the 486 older ones.
+
+**`guest-erasure-leaves-backlog` was missed.** `GuestSimulationTest` passes with it, and so did the seeds of 42 minutes on starved cores.
