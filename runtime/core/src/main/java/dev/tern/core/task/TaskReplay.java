@@ -145,7 +145,9 @@ final class TaskReplay {
       run.tell(call, told.answer());
       return true;
     }
-    if (log.predatesRestore(step)) {
+    if (!told.mayBeOfWork()) {
+      diverged();
+    } else if (log.predatesRestore(step)) {
       // A later answer may stop the task, and each of its runs would do this work.
       closer.answer(log.outdated());
     } else {

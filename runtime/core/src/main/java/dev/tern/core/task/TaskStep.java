@@ -55,6 +55,13 @@ record TaskStep(
           && (answer instanceof Answer.Confirmed || answer instanceof Answer.Tentative);
     }
 
+    /** Any other is an actor's, though a run that makes other calls may give work its number. */
+    boolean mayBeOfWork() {
+      return resultMark == 0
+          && (answer instanceof Answer.InDoubt
+              || (answer instanceof Answer.Confirmed it && it.version() == 0));
+    }
+
     boolean isRetraction() {
       return answer.equals(RETRACTION);
     }

@@ -18,7 +18,8 @@ final class SimulationTest {
    * Alarms, which no sound run raises, and branches that the probes are too small or too quick to
    * reach. Only a restore outdates an outcome or loses a log, so {@code RecoverySimulationTest}
    * asks for those. Only a lost region or a wait of many minutes strands a task, as in {@code
-   * TaskReplayTest}. No probe ticks, so their budget is in {@code TickBudgetTest}.
+   * TaskReplayTest}. No probe ticks, so their budget is in {@code TickBudgetTest}. Only the log of
+   * an older format has work done again.
    */
   private static final List<String> UNREACHED =
       List.of(
@@ -28,6 +29,7 @@ final class SimulationTest {
           "host: OUTCOME_OUTDATED",
           "host: CALL_OLD_BY_CLOCK",
           "host: TICK_PUT_AWAY",
+          "host: TASK_WORK_REDONE",
           "host: TASK_STRANDED",
           "host: TASK_MAYBE_FORGOTTEN");
 

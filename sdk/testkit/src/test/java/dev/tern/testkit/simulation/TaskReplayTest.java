@@ -258,6 +258,21 @@ final class TaskReplayTest {
   }
 
   @Test
+  void norDoesItDoWorkThatHasTakenThePlaceOfARejectedRead() {
+    outside.add(3L);
+    IntStream.range(0, 20).forEach(_ -> outside.add(0L));
+    Request pay = TreasuryRef.Requests.workOnAWhim("crown", "far").withIdempotencyKey("once");
+    stopHalfWay(pay);
+
+    assertThat(scenario.call(scenario.inWest, pay).getFirst())
+        .isInstanceOfSatisfying(
+            Answer.InDoubt.class, it -> assertThat(it.reason()).contains("the same calls"));
+
+    assertThat(scenario.cluster.count(HostStats.Event.TASK_WORK_REDONE)).isZero();
+    assertThat(List.of(balance("crown"), balance("far"))).containsExactly(-1L, 0L);
+  }
+
+  @Test
   void anUpdateThatWasOnlyEverRefusedIsMadeHoweverLateTheRetry() {
     confirmed(scenario.inWest, TreasuryRef.Requests.change("crown", 90));
     Request payOut = TreasuryRef.Requests.payOutAll("crown", "far").withIdempotencyKey("once");

@@ -3,6 +3,7 @@ package dev.tern.testkit.treasury;
 import dev.tern.api.Actor;
 import dev.tern.api.Instances;
 import dev.tern.api.Query;
+import dev.tern.api.Rejected;
 import dev.tern.api.Task;
 import dev.tern.api.TaskContext;
 import dev.tern.api.Update;
@@ -206,6 +207,23 @@ public class Treasury {
     return gold == 0
         ? CompletableFuture.completedFuture(0L)
         : move(context, context.key(), to, gold).thenApply(_ -> gold);
+  }
+
+  @Query
+  public long decline() {
+    throw new Rejected("declined");
+  }
+
+  /** Begins with work or with a read, as the outside world says, and then pays 1. */
+  @Task
+  public static CompletableFuture<Long> workOnAWhim(TaskContext context, String to) {
+    CompletableFuture<?> first =
+        context.service(Supplier.class).get().equals(0L)
+            ? context.blocking(() -> 0L)
+            : TreasuryRef.of(context, context.key()).decline();
+    return first
+        .handle((_, _) -> 1L)
+        .thenCompose(gold -> move(context, context.key(), to, gold).thenApply(_ -> gold));
   }
 
   /** Pays 5, and takes it back if the receiver's update fails. */
