@@ -62,6 +62,18 @@ Each run is a single one, on four cores of a busy machine, with about 100 trades
 
 Of 2,000 fresh seeds of `--kind backups`, from 200,001, all restored whole. They had 256 leaves, 238 joins and 99 promotions. A seed takes about 3 s of a core.
 
+### Again, on later code
+
+On `16333f65a`, on a machine that was three to five times overloaded:
+
+- **A million purses,** in three regions of one node with standbys, on four cores. Three Java clients made 100 calls a second between random purses: half trades, a quarter letters and a quarter tasks.
+  The backup took 14 s, and none of its 1,356 calls failed. Its 678 trades took 123 ms at the median and 268 at worst, against 125 and 269 in the 20 s before.
+  `tern up --restore` into three new regions took 93 s. An export then had every purse and the same sum, and no task was stuck. It was one run.
+- **2,000 fresh seeds** of `backups` all restored whole: 1,500 from 590,669,223,000, and 500 from 736,770,209,000.
+- **Without the number** (the planted `cut-without-its-number`), 21 of the first 40 of those failed. Of them 15 were torn, and 4 had a coin twice.
+
+On `234ab5716`, six scripts on real nodes showed none of their faults: KN4, KN5, O3001, O909b, old founders that stop a region, and PostgreSQL's wraparound.
+
 ## Wrong guesses
 
 - **That random faults alone would test the number.** The command's request to pin takes the direct way to each region, so it outruns nearly any effect that goes by a second one. The seeds therefore hold it back by up to 1.2 s. With no group heeding the number, 19 of 40 then fail.

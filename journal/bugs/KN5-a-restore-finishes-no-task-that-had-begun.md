@@ -48,3 +48,4 @@ It costs one more small row for an update across regions, and one for a move. A 
 **Test of what is left** `SurvivingTaskTest#oneThatHadEndedKeepsItsUpdateOfASurvivorAndLosesThatOfAnActorThatWentBack`, `#theRestoreNamesATaskOfALostActor…`, and the four cases after it. Without the contacts, those four name nobody.
 Three more cases have a task that a letter started, one that fell asleep after the backup, and one that woke after it. Each is named.
 A survivor's task that is asleep at the restore is not listed as stuck. It goes on, though its earlier update may be undone, and is named as an ended one is.
+**A fix is left to try** for that: list a sleeper that heard from another actor after the backup began, as an awake task is listed. Its log would have to be dated against that backup.
