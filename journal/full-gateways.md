@@ -23,6 +23,9 @@ A watching client pinged after 2.5 s of silence, so as to leave a frozen node in
 The last step changed the density too, so its own gain is not known. In a profile the ping's encoder had been 7% of the gateway. **The goal of 8 is just missed as measured, and that of 0.7 for a watcher is missed by far.**
 That one allows a write in half a minute. With a `silenceMs` of 15 s, a watcher should cost about 1, by proportion.
 
+On a still busier day the same 13,500 present players took 9.1 and 9.4 µs a second of their gateway, in two windows of 14 s. A minute later the floor took 8.1. That is 32 µs for each ping in both, so what is left over the floor is the shorter period. An idle watcher took 7.3.
+In a profile, system calls had 44% and the TLS library 11%. The largest item of our own was a look-up in `SharedWatch.noteLife`, at about 4%, which was left. **No quiet machine was to be had, so the goal of 8 has not been seen met.**
+
 ## 100,000 sockets
 
 **They have not been held by one node,** since a process here may open 20,000 files. One node held 13,500, each with TLS, a token, a watch of its own actor and a place in a room of 50.
