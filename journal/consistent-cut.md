@@ -70,7 +70,7 @@ On `16333f65a`, on a machine that was three to five times overloaded:
   The backup took 14 s, and none of its 1,356 calls failed. Its 678 trades took 123 ms at the median and 268 at worst, against 125 and 269 in the 20 s before.
   `tern up --restore` into three new regions took 93 s. An export then had every purse and the same sum, and no task was stuck. It was one run.
 - **2,000 fresh seeds** of `backups` all restored whole: 1,500 from 590,669,223,000, and 500 from 736,770,209,000.
-- **Without the number** (the planted `cut-without-its-number`), 21 of the first 40 of those failed. Of them 15 were torn, and 4 had a coin twice.
+- **Without the number** (the planted `cut-without-its-number`), 21 of the first 40 of those failed. Of the 20 that were printed, 15 were torn, 4 had a coin twice, and one made no progress.
 
 On `234ab5716`, six scripts on real nodes showed none of their faults: KN4, KN5, O3001, O909b, old founders that stop a region, and PostgreSQL's wraparound.
 

@@ -26,6 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Tasks of ana, in the east, when the south is restored with bo and cy. */
 final class SurvivingTaskTest {
@@ -289,23 +290,39 @@ final class SurvivingTaskTest {
     assertThat(halfUndone()).singleElement().asString().contains("'ana' and 'bo'");
   }
 
-  /**
-   * The sleeper of a survivor goes on, though its first update was undone. That of a lost actor is
-   * gone, though its first update stands.
-   */
-  @ParameterizedTest
-  @CsvSource({"east, ana, bo, 1", "south, bo, ana, -1"})
-  void andOneThatFellAsleepAfterTheBackup(String region, String payee, String payer, int kept) {
+  @Test
+  void andALostActorsSleeperWhoseFirstUpdateStands() {
+    restoreBesideASleeper("south", "bo", "ana");
+
+    assertThat(List.of(tags("ana"), tags("bo"))).containsExactly(List.of(-1), List.of());
+    assertThat(halfUndone()).singleElement().asString().contains("'ana' and 'bo'");
+  }
+
+  @Test
+  void andASurvivorsSleeperWhoseFirstUpdateIsUndone() {
+    restoreBesideASleeper("east", "ana", "bo");
+
+    assertThat(tags("bo")).isEmpty();
+    assertThat(halfUndone()).singleElement().asString().contains("'ana' and 'bo'");
+  }
+
+  @Test
+  @ExpectedToFail("KN5")
+  void suchASleeperIsListedAndPaysNothing() {
+    restoreBesideASleeper("east", "ana", "bo");
+
+    assertThat(tags("ana")).isEmpty();
+    assertThat(drill.cluster.count(HostStats.Event.TASK_STUCK)).isOne();
+  }
+
+  /** The payee's task takes the coin after the backup, and is due after the restore. */
+  private void restoreBesideASleeper(String region, String payee, String payer) {
     BackupFolder backup = backUpLater();
     drill.call(region, CoinJarRef.Requests.payLater(payee, 1, payer, payee, 100));
     drill.world.runForMs(3000);
     assertThat(drill.cluster.count(HostStats.Event.TASK_PUT_AWAY)).isOne();
     drill.region("south").destroy();
-
     restore(backup);
-
-    assertThat(List.of(tags("ana"), tags("bo"))).containsExactly(List.of(kept), List.of());
-    assertThat(halfUndone()).singleElement().asString().contains("'ana' and 'bo'");
   }
 
   @Test
