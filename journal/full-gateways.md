@@ -114,3 +114,7 @@ After [its faults were mended](bugs/C9401-players-left-late-among-half-a-million
 | 9,000 | one generator stopped nine tenths of the time for 30 s | No violation. 3,122 players were away after the kill, and the last was back in 10 s. |
 | 4,500 | every node stopped four fifths of the time for 40 s | Every receipt had its verdict, and no connected player left. 43 were still present after 13 s, while their rooms could hardly run. The manual allows that, but the bench had not been told of the fault. |
 | 9,000 | the same, on a machine that was far busier | Hardly any connected, even before the nodes were stopped, and the generators never caught up. Unpaced dials need generators with cores to spare. |
+
+## Half a million again
+
+**The questions.** With C9401's faults mended, and generators of four cores, does the same run keep the rules of safety? And what does a real socket's update cost the copy's loop at 150,000 a second? One machine has neither the files nor the cores for either.
