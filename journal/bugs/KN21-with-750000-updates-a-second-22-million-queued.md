@@ -8,6 +8,6 @@
 
 **Takes** several faults: a cut and slow disks. **Evidence** real.
 
-**Left to try** A far store now [writes each result once](../results-written-once.md), which was not run at this size. [A smaller drain](../full-size-drain.md#what-a-drain-waits-for-with-standbys) stood still while the home's standby caught up.
+**Left to try** A far store now [writes each result once](../results-written-once.md), which was not run at this size. [A smaller drain](../full-size-drain.md#what-a-drain-waits-for-with-standbys) stood still while the home's standby caught up. [On five sites](../lobby-on-five-sites.md) it did so for 30 s, and the bounds on a save then held it back.
 
 **Test** `./tern bench` with `lobby-drain.toml`.
