@@ -29,7 +29,7 @@ After the slow disks, the home's own queue also stood at 3.4 million while the o
 It gave none. The home's machines lost three of their eight cores to the hypervisor, its commits took up to 14 s before any fault, and most counters were cut off the log's lines. What was left showed this:
 
 - In the few seconds whose waits survived, a region waited for the bounds on a save, for the home's window, or for what it was owed. None waited for the thread.
-- The gate opened after 54 s. Only 4 of 15 attempts at pruning halved their span, and the far regions' attempts never did, since a queued journal is all alive. After a failed attempt four times as much is sent plain.
+- The gate opened after 54 s. Only 4 of 18 attempts at pruning halved their span, and the far regions' attempts never did, since a queued journal is all alive. After a failed attempt four times as much is sent plain.
 - While those four spans were sent, the log was covered at 86 MB/s, against 65 just before. One of them took about 5 s to be taken. So the longer span is not proved to be a gain.
 - Far regions often took over a second to say that results were safe, which is when the sequencer gives up on them.
 
