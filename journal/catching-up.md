@@ -23,7 +23,7 @@ Nearly all of that log is journals, results and states that were deleted or repl
 - The rows in the middle of a span may never have been. So it travels as one request, each entry bears the needs of all, and a holder applies such entries in one step.
 - A leader does not know which batches its store skipped. But one that follows an applied batch of its shard, in the same epoch and with the next sequence, was applied too. Only within such a chain does a write replace another.
 - A staged value lasts as long as any write that was made of it.
-- A span is no larger than what the holder has taken in a second, or it would look silent. One that saves less than half is sent as it was. [At full size](lobby-on-five-sites.md) spans were too short to save much.
+- A span is no larger than what the holder has taken in a second, or it would look silent. One that saves less than half is sent as it was. [At full size](full-size-lobby.md) pruning saved far less.
 
 ## A spare is fed only when that helps
 

@@ -8,6 +8,9 @@
 
 **Takes** several faults: a cut and slow disks. **Evidence** real.
 
-**Left to try** A far store now [writes each result once](../results-written-once.md), which was not run at this size. [A smaller drain](../full-size-drain.md#what-a-drain-waits-for-with-standbys) stood still while the home's standby caught up. [On five sites](../lobby-on-five-sites.md) it did so for 30 s, and the bounds on a save then held it back.
+**On five sites** [`lobby.toml` ran twice at this load](../full-size-lobby.md). Its drain stood still for 30 and 35 s after the heal, while the home's log was shipped, and 24 and 32 million updates had no verdict when time was up.
+Between the runs a save was let hold more verdicts, and ordering under load went from at most 880,000 a second to 1.18 million. It needs 1.65 million.
 
-**Test** `./tern bench` with `lobby-drain.toml`.
+**Left to try** [That page lists it](../full-size-lobby.md#what-is-left).
+
+**Test** `./tern bench` with `lobby-drain.toml` or `lobby.toml`.
