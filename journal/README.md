@@ -184,6 +184,8 @@ The *starting design* that some pages depart from was a plan made before the cod
 - [Checking every answer at two million calls a second](checker.md)
 - [Why a call was late: stalls and a control](late-calls.md)
 - [The four workloads on one large machine](one-machine.md)
+- [The runs of the check of the promises](promise-runs.md)
+- [A game rebuilt from the archive](second-studio.md)
 - [Quick tests](quick-tests.md)
 - [Replaced tests, and fixes that are left to try](replaced-tests.md)
 - [Moving the audit into the check of the promises](audit-move.md)

@@ -1,6 +1,6 @@
 # E8003. A rejection hid a bug in its refund, or in its neighbour
 
-**Fixed,** for code that was compiled with Tern's processor.
+**Partly fixed.** It is mended for code that was compiled with Tern's processor.
 
 **Found by** a scripted simulation of the contract for tasks.
 

@@ -4,7 +4,7 @@ These are the bugs that were known in `675720e5` or `77c1a9ed`, and those that w
 Each page says how its bug showed, its cause, its fix and its test. [The open ones](#the-open-ones) come first,
 and [the waits and refusals](../cost-of-safety.md) say what the fixes cost.
 
-Of 735 bugs, 620 are fixed, 15 are stated limits, 74 are partly fixed and 26 are open.
+Of 736 bugs, 618 are fixed, 15 are stated limits, 77 are partly fixed and 26 are open.
 A bug counts as partly fixed if its page admits that any of it is left, other than a limit that the manual states. The list is not complete: each area that was read closely gave more.
 
 A test class in the last column has a case that is marked `@ExpectedToFail` with the bug's id. `./tern bugs ID` runs [a script](../../tests/bugs/README.md) on real processes.
@@ -16,6 +16,9 @@ Each of these is open, or fixed only in part. Its page says what is left.
 
 ### Lost data and wrong answers
 
+- After one region's restore, a survivor's sleeping task goes on though an update of it was undone. [KN5](KN5-a-restore-finishes-no-task-that-had-begun.md)
+- A task can end half done and unlisted if a rejection hides a bug in a future that the weaver cannot follow. [E8003](E8003-a-rejection-hid-a-bug.md)
+- Among half a million sockets on starved machines, `left` ran for connected players. Its likely causes are mended. [C9401](C9401-players-left-late-among-half-a-million.md)
 - A standby that is read without its spare may lack shards that were moving to a new store group. They come from the last backup. [R9502](R9502-a-standby-alone-can-lack-a-shard-that-moved.md)
 - After a restore that takes back only some of a `SeasonBoard`'s actors, its quick ranks are off until its next count. [More](../game-parts.md)
 - Store nodes that retired before disk format 8 are told who replaced them only if they were founders. [KN10](KN10-unreleased-group-moves-forked-a-shard.md)
@@ -756,7 +759,7 @@ These are suspicions from reading, or places where nobody has looked.
 | [K1001](K1001-names-that-issuers-still-share.md) | Some names are still shared between issuers. | fixed |
 | [KN3](KN3-a-promotion-loses-the-ordinary-updates-that-were.md) | A promotion loses the ordinary updates that were not yet shipped. | a stated limit |
 | [KN4](KN4-a-region-that-loses-two-of-a-groups.md) | A region that loses two of a group's three disks must be declared lost and restored. | fixed |
-| [KN5](KN5-a-restore-finishes-no-task-that-had-begun.md) | A restore finishes no task that had begun. | fixed |
+| [KN5](KN5-a-restore-finishes-no-task-that-had-begun.md) | A restore finishes no task that had begun. | **partly fixed** |
 | [KN6](KN6-a-node-that-was-declared-gone-but-still.md) | A node that was declared gone but still runs can serve as a second group. | fixed |
 | [KN7](KN7-a-restore-into-a-new-cluster-fences-nothing.md) | A restore into a new cluster fences nothing. | a stated limit |
 | [KN8](KN8-an-update-that-is-not-deterministic-can-pass.md) | An update that is not deterministic can pass both the compiler and the test kit. | a stated limit |
@@ -880,7 +883,7 @@ These are suspicions from reading, or places where nobody has looked.
 | [B8005](B8005-a-local-restore-picks-the-old-name.md) | `tern up --restore` picks the name of the backup's own cluster, and is refused. | fixed |
 | [E8001](E8001-a-query-that-had-succeeded-timed-out.md) | A query that had succeeded timed out in the next run. | fixed |
 | [E8002](E8002-work-that-was-not-awaited-was-forgotten.md) | Work that was not awaited was forgotten. | fixed |
-| [E8003](E8003-a-rejection-hid-a-bug.md) | A rejection hid a bug in its refund, or in its neighbour. | fixed |
+| [E8003](E8003-a-rejection-hid-a-bug.md) | A rejection hid a bug in its refund, or in its neighbour. | **partly fixed** |
 | [E8004](E8004-the-copy-of-a-result-answered-otherwise.md) | The copy of a result of work answered otherwise. | fixed |
 | [E8005](E8005-a-card-was-charged-at-every-retry.md) | Behind a generic helper, a card was charged at every retry. | fixed |
 | [E8006](E8006-a-rollout-dropped-confirmed-values.md) | A rollout dropped values that were confirmed after the count. | fixed |
@@ -907,17 +910,18 @@ These are suspicions from reading, or places where nobody has looked.
 | [E9401](E9401-a-sleeper-missed-a-step-of-the-clock.md) | A task that slept with its mark missed a step of the clock. | fixed |
 | [M9401](M9401-a-pooled-update-gets-a-second-deadline.md) | A pooled update gets a second deadline. | fixed |
 | [T9401](T9401-failures-that-were-not-mended.md) | A seed that still fails, and four failures that were not traced. | **partly fixed** |
-| [C9401](C9401-players-left-late-among-half-a-million.md) | Among half a million sockets, players were still present 13 s after they had gone. | fixed |
+| [C9401](C9401-players-left-late-among-half-a-million.md) | Among half a million sockets, players were still present 13 s after they had gone. | **partly fixed** |
 | [B9401](B9401-a-restore-left-two-sleeping-tasks-half-done.md) | After a whole restore, two sleeping tasks stayed half done. | fixed |
 | [R9401](R9401-a-new-build-and-a-dead-region-waited-for-each-other.md) | A region that never came back from a stop for a new build could not be promoted. | fixed |
 | [R9501](R9501-giving-up-full-holders-dropped-marked-updates.md) | Giving up holders that lack disk dropped confirmed marked updates. | fixed |
 | [R9502](R9502-a-standby-alone-can-lack-a-shard-that-moved.md) | A standby that is read without its spare can lack a shard that has just moved. | **open** |
 | [T9501](T9501-a-transport-test-raced-with-its-own-reader.md) | A transport test raced with its own reader. | fixed |
 | [P-21](P-21-a-first-read-is-refused-beside-a-flapping-link.md) | Beside a flapping link, the first read of an unused shared actor was refused. | **open** |
+| [E9501](E9501-a-run-that-diverged-did-logged-work-again.md) | A run that made other calls did logged work again. | fixed |
 
 ## Other names of the same bugs
 
-P-1 to P-20 are the findings of [the check of the promises](../../tests/promises/RESULTS.md). An id with K is a defect that the documents already admitted.
+P-1 to P-21 are the findings of [the check of the promises](../promise-runs.md). An id with K is a defect that the documents already admitted.
 
 | id | is |
 | --- | --- |
