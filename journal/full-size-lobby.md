@@ -62,7 +62,7 @@ Two of the home's three had stolen CPU throughout, as had those of its standby a
 | confirmation, p99 | 191 s | 80 s |
 
 - The larger saves did what was expected of them, wherever the gate was open.
-- **The standby never caught up.** It took 6 to 15 MB/s for two minutes, and it was the spare, which is sent the log unpruned, that opened the gate. The longer spans may be the cause, or the standby's starved machines. In the first run it took 20 to 85 MB/s.
+- **The standby never caught up.** It took 6 to 15 MB/s for two minutes, and it was the spare, which is sent the log unpruned, that opened the gate. The longer spans may be the cause, or the standby's starved machines. In the first run it took 20 to 85 MB/s. So that change was taken back.
 - In the stampede shipping fell 12 s behind and the gate shut again, beside the successor's fill and a follower whose syncs took up to 9 s. Far regions then accepted up to 300,000 a second, since nothing is throttled while the sequencer is silent.
 
 ## What is left

@@ -82,10 +82,9 @@ final class CatchUpReader {
       draft = null;
     }
     if (draft == null && lagMs > BEHIND_MS && plainBytes <= 0) {
-      // A span bears the last second's writes whole, so one of only a window's size saves little.
       Draft begun =
           new Draft(
-              after, Math.clamp(mostTakenBytes, HolderFeed.SPAN_BYTES, log.windowBytes() * 3L / 2));
+              after, Math.clamp(mostTakenBytes, HolderFeed.SPAN_BYTES, log.windowBytes() * 3L / 4));
       draft = begun;
       loop.schedule(0, () -> extend(begun));
     }
@@ -109,7 +108,7 @@ final class CatchUpReader {
   void answered(long bytes, boolean taken, long leftAtMs) {
     long nowMs = loop.millis();
     if (bytes > 2L * HolderFeed.SPAN_BYTES && (!taken || nowMs - leftAtMs > SLOW_SPAN_MS)) {
-      mostTakenBytes = taken ? bytes * SLOW_SPAN_MS / (nowMs - leftAtMs) : 0;
+      mostTakenBytes = 0;
     } else if (taken) {
       takenInSecond = bytes + (second == Math.floorDiv(nowMs, 1000) ? takenInSecond : 0);
       second = Math.floorDiv(nowMs, 1000);

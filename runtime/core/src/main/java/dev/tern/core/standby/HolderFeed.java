@@ -104,11 +104,11 @@ final class HolderFeed {
 
   /** Sends what the holder lacks, until so much is on its way. */
   void feed(int windowBytes) {
-    while (!probing && sent < log.end()) {
-      // A pruned span may fill the window alone, so the next is made while it is on its way.
-      if ((catchUp != null && catchUp.isBusyAfter(sent, lagMs()))
-          || bytesInFlight >= windowBytes
-          || requestsInFlight >= WINDOW_REQUESTS) {
+    while (!probing
+        && sent < log.end()
+        && bytesInFlight < windowBytes
+        && requestsInFlight < WINDOW_REQUESTS) {
+      if (catchUp != null && catchUp.isBusyAfter(sent, lagMs())) {
         return;
       }
       LogSpan span = catchUp != null ? catchUp.read(sent, SPAN_BYTES) : log.read(sent, SPAN_BYTES);

@@ -20,10 +20,9 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
-/** A leader of group 0, whose standby comes back to a log in which rows are written over. */
+/** A leader of group 0, whose standby comes back to a log in which one row is written over. */
 class CatchUpTest {
   private static final int ENTRIES = 100;
-  private static final int WINDOW_BYTES = 2 << 20;
   private static final byte[] VALUE = new byte[32 << 10];
   private static final Standby PLAN = Standby.NEVER.renewed(1, 0, 2).in(Standby.Phase.READY);
 
@@ -35,7 +34,7 @@ class CatchUpTest {
           new SimProcess(world, "home", "store", SimProcess.Role.STORE).newLoop(),
           0,
           PLAN,
-          new ListLog(PLAN, log, WINDOW_BYTES),
+          new ListLog(PLAN, log),
           this::serve);
   private boolean away;
   private LogPoint held = LogPoint.START;
@@ -62,28 +61,12 @@ class CatchUpTest {
     assertThat(all.subList(stored - 1, ENTRIES)).allMatch(it -> it.bytes().length > VALUE.length);
   }
 
-  /** Every span must carry those rows once, so a span that is little larger saves nothing. */
-  @Test
-  void rowsThatNearlyFillTheWindowArePrunedToo() {
-    int rows = WINDOW_BYTES / VALUE.length - 1;
-
-    comeBack(3000, rows, 3000);
-
-    assertThat(shipped.stream().mapToLong(LogSpan::sizeBytes).sum())
-        .isLessThan(3000L * VALUE.length / 3);
-  }
-
   private void comeBackKnowingOtherGroupThrough(long position) {
-    comeBack(ENTRIES, 1, position);
-  }
-
-  private void comeBack(int entries, int rows, long position) {
     world.runForMs(500);
     away = true;
-    for (int i = 1; i <= entries; i++) {
+    for (int i = 1; i <= ENTRIES; i++) {
       Output writes = new Output();
-      byte[] key = {(byte) (i % rows)};
-      Commit.addWrite(writes, Commit.Operation.PUT, key, VALUE, VALUE.length);
+      Commit.addWrite(writes, Commit.Operation.PUT, new byte[] {'a'}, VALUE, VALUE.length);
       Output commit = new Output();
       Commit.addBatch(commit, 0, 1, i, writes);
       log.add(new ShippedEntry(i, PLAN.start().raised(1, i), commit.toBytes()));
@@ -92,7 +75,7 @@ class CatchUpTest {
     world.runForMs(2000);
     away = false;
     world.runForMs(3000);
-    assertThat(held.position()).isEqualTo(entries);
+    assertThat(held.position()).isEqualTo(ENTRIES);
   }
 
   private void serve(
