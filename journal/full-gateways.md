@@ -118,3 +118,14 @@ After [its faults were mended](bugs/C9401-players-left-late-among-half-a-million
 ## Half a million again
 
 **The questions.** With C9401's faults mended, and generators of four cores, does the same run keep the rules of safety? And what does a real socket's update cost the copy's loop at 150,000 a second? One machine has neither the files nor the cores for either.
+
+**It does not. Half a million sockets were served, until one node was killed. Its players' return then took its whole region down.** It was of `019766b8`, once, untrained, with unpaced dials. Two of frankfurt's generators never finished, so there is no merged verdict. By their own counts it is `UNSAFE`.
+
+| when | what |
+| --- | --- |
+| before the kill | 504,363 sockets and 33,000 calls a second, on 37 cores and 22 of tunnels. 14% of calls were on time. 101 players were still present 13 s after they had gone; in the one log that we followed, all at 55 to 70 s. |
+| after it, in four regions | Nothing changed, and every actor was read back. |
+| after it, in frankfurt | The other eleven nodes had no idle core, of three each. Handshakes and accepting took 29% of Tern's CPU. Within 30 s a generator had lost three quarters of its sockets, though a twelfth had been on the dead node. |
+| the same | One generator saw `left` run for 6,131 connected players, and three tentative answers without a verdict. The seven that finished read every actor back, and that one lost nothing. |
+
+So the storm feeds itself: handshakes starve the loops, sockets that were sound time out, and those dial too. **A gateway must admit handshakes only as fast as its loops stay on time.** That is not built.

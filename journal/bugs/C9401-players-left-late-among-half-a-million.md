@@ -1,6 +1,6 @@
 # C9401. Among half a million sockets, players were still present 13 s after they had gone
 
-**Partly fixed.** It is mended as far as it was reproduced. There were three causes, and one was the bench's. The run has not been repeated at that size.
+**Partly fixed.** Three causes are mended, and one was the bench's. [A second run](../full-gateways.md#half-a-million-again) of that size still had 101 late leaves. After a kill, a storm of handshakes starved the region, and `left` ran for thousands of connected players.
 
 **Showed** [The run of `peak-sockets.toml`](../full-gateways.md#half-a-million-sockets) on `b59900c7` had 6,279 violations of rule 1, where 73,269 players were seen to leave. Two tentative answers had no verdict in time.
 The report kept seven examples, all of players who were still present. The generators' own results and logs show that this misled.

@@ -18,7 +18,7 @@ Each of these is open, or fixed only in part. Its page says what is left.
 
 - After one region's restore, a survivor's sleeping task goes on though an update of it was undone. [KN5](KN5-a-restore-finishes-no-task-that-had-begun.md)
 - A task can end half done and unlisted if a rejection hides a bug in a future that the weaver cannot follow. [E8003](E8003-a-rejection-hid-a-bug.md)
-- Among half a million sockets on starved machines, `left` ran for connected players. Its likely causes are mended. [C9401](C9401-players-left-late-among-half-a-million.md)
+- Among half a million sockets on small machines, a killed node's players starve their region as they return, and `left` runs for connected players. [C9401](C9401-players-left-late-among-half-a-million.md)
 - A standby that is read without its spare may lack shards that were moving to a new store group. They come from the last backup. [R9502](R9502-a-standby-alone-can-lack-a-shard-that-moved.md)
 - After a restore that takes back only some of a `SeasonBoard`'s actors, its quick ranks are off until its next count. [More](../game-parts.md)
 - Store nodes that retired before disk format 8 are told who replaced them only if they were founders. [KN10](KN10-unreleased-group-moves-forked-a-shard.md)
@@ -62,7 +62,7 @@ Each of these is open, or fixed only in part. Its page says what is left.
 - While standbys are behind, moves, tasks and verdicts abroad wait for up to 30 s. In a short peak, about 50 calls then fail, and some wait for 6 s. [T2002](T2002-calls-fail-in-the-peaks-faults.md)
 - With standbys, a task of three steps between regions over 200 ms apart can end in doubt with no fault. [P-17](P-17-standbys-make-a-task-run-out-of-time.md)
 - Replicas stay on a slow machine, so two slow members slow their group. [More](../slow-machines.md)
-- No node has held 100,000 sockets, and it is not shown that players stay on time while a dead node's come back. [More](../full-gateways.md)
+- No node has held 100,000 sockets. [More](../full-gateways.md)
 - A node that is short of CPU answers later than 2 s. [L9](L9-late-answers-at-a-restart-and-in-a-flood.md), [KN30](KN30-the-audits-secure-failed-over-1-of-one.md)
 - A call can fail in a rolling upgrade. [KN20](KN20-a-call-fails-in-a-rolling-upgrade.md), [P-13](P-13-a-task-is-in-doubt-as-a-node-stops.md)
 - A hot actor's backlog can stall, or have tentative updates refused. [KN21](KN21-with-750000-updates-a-second-22-million-queued.md), [KN22](KN22-tentative-updates-are-refused-when-a-region-outruns.md), [KN27](KN27-after-a-partition-the-first-verdict-waits-06.md)
