@@ -59,7 +59,7 @@ final class StoreClient {
   private void later(Runnable step) {
     loop.scheduleMs(
         loop.random().nextInt(cluster.hurried ? HURRIED_GAP_MS : LONGEST_GAP_MS),
-        cluster.quiet ? () -> later(step) : step);
+        cluster.quiet || cluster.quietMachines.contains(name) ? () -> later(step) : step);
   }
 
   private void fence() {

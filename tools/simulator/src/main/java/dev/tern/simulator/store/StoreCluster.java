@@ -69,6 +69,9 @@ final class StoreCluster {
   /** Whether the clients are holding still. */
   boolean quiet;
 
+  /** The names of the machines whose clients hold still while the others go on. */
+  final Set<String> quietMachines = new HashSet<>();
+
   /** Whether storms may drop logs, as erasures do. Scripts count on the logs that they make. */
   boolean purgesInStorms;
 

@@ -68,20 +68,57 @@ final class StoreRegressionTest {
         });
   }
 
+  /** No disk is old, so no loss is accepted, and every answer to every client binds. */
   @Test
   void aMemberThatRanOnAfterItWasDeclaredGoneSetsItsLogAside() {
+    play(
+        3,
+        (cluster, episodes) -> {
+          StoreMachine restarted = cluster.machines.get(0);
+          StoreMachine living = cluster.machines.get(1);
+          SimLinks.Cut lag = episodes.nemesis.isolate(cluster.machines.get(2));
+          cluster.world.runForMs(4_000);
+          restarted.halt(true);
+          episodes.nemesis.isolate(living);
+          cluster.links.remove(lag);
+          restarted.start();
+          episodes.operator.require(
+              "the two did not go on",
+              () -> episodes.operator.declareGone(living),
+              restarted::isReady);
+
+          episodes.operator.heal();
+
+          assertThat(living).matches(StoreRegressionTest::hasJumped);
+          assertThat(cluster.world.counters()).containsKey("store: damaged data was set aside");
+        });
+  }
+
+  /**
+   * That is two bad disks, so the group grants again the epochs that it has lost, and cannot tell
+   * their two owners apart. The clients that outlive the loss therefore take no epoch in the time
+   * that is lost. See journal/bugs/T9601-a-test-kept-an-owner-of-a-lost-epoch.md.
+   */
+  @Test
+  void aMemberThatRanOnBesideAnOldDiskSetsAsideWhatTheGroupGaveUp() {
     play(
         3,
         (cluster, episodes) -> {
           StoreMachine old = cluster.machines.get(0);
           StoreMachine living = cluster.machines.get(1);
           StoreMachine lagging = cluster.machines.get(2);
+          cluster.quietMachines.add(living.self.name());
+          cluster.world.runForMs(1_000);
           SimDisk copy = old.disk.copy();
           SimLinks.Cut lag = episodes.nemesis.isolate(lagging);
+          long sinceNanos = cluster.world.nanos();
           cluster.world.runForMs(4_000);
+          episodes.operator.require(
+              "there was nothing to lose", () -> {}, () -> cluster.hasConfirmed(sinceNanos));
           old.halt(false);
           old.disk = copy.copy();
           episodes.nemesis.isolate(living);
+          cluster.quietMachines.clear();
           cluster.links.remove(lag);
           old.start();
           long nowNanos = cluster.world.nanos();
