@@ -23,6 +23,9 @@ A watching client pinged after 2.5 s of silence, so as to leave a frozen node in
 The last step changed the density too, so its own gain is not known. In a profile the ping's encoder had been 7% of the gateway. **The goal of 8 is just missed as measured, and that of 0.7 for a watcher is missed by far.**
 That one allows a write in half a minute. With a `silenceMs` of 15 s, a watcher should cost about 1, by proportion.
 
+On a still busier day the same 13,500 present players took 9.1 and 9.4 µs a second of their gateway, in two windows of 14 s. A minute later the floor took 8.1. That is 32 µs for each ping in both, so what is left over the floor is the shorter period. An idle watcher took 7.3.
+In a profile, system calls had 44% and the TLS library 11%. The largest item of our own was a look-up in `SharedWatch.noteLife`, at about 4%, which was left. **No quiet machine was to be had, so the goal of 8 has not been seen met.**
+
 ## 100,000 sockets
 
 **They have not been held by one node,** since a process here may open 20,000 files. One node held 13,500, each with TLS, a token, a watch of its own actor and a place in a room of 50.
@@ -111,3 +114,18 @@ After [its faults were mended](bugs/C9401-players-left-late-among-half-a-million
 | 9,000 | one generator stopped nine tenths of the time for 30 s | No violation. 3,122 players were away after the kill, and the last was back in 10 s. |
 | 4,500 | every node stopped four fifths of the time for 40 s | Every receipt had its verdict, and no connected player left. 43 were still present after 13 s, while their rooms could hardly run. The manual allows that, but the bench had not been told of the fault. |
 | 9,000 | the same, on a machine that was far busier | Hardly any connected, even before the nodes were stopped, and the generators never caught up. Unpaced dials need generators with cores to spare. |
+
+## Half a million again
+
+**The questions.** With C9401's faults mended, and generators of four cores, does the same run keep the rules of safety? And what does a real socket's update cost the copy's loop at 150,000 a second? One machine has neither the files nor the cores for either.
+
+**It does not. Half a million sockets were served, until one node was killed. Its players' return then took its whole region down.** It was of `019766b8`, once, untrained, with unpaced dials. Two of frankfurt's generators never finished, so there is no merged verdict. By their own counts it is `UNSAFE`.
+
+| when | what |
+| --- | --- |
+| before the kill | 504,363 sockets and 33,000 calls a second, on 37 cores and 22 of tunnels. 14% of calls were on time. 101 players were still present 13 s after they had gone; in the one log that we followed, all at 55 to 70 s. |
+| after it, in four regions | Nothing changed, and every actor was read back. |
+| after it, in frankfurt | The other eleven nodes had no idle core, of three each. Handshakes and accepting took 29% of Tern's CPU. Within 30 s a generator had lost three quarters of its sockets, though a twelfth had been on the dead node. |
+| the same | One generator saw `left` run for 6,131 connected players, and three tentative answers without a verdict. The seven that finished read every actor back, and that one lost nothing. |
+
+So the storm feeds itself: handshakes starve the loops, sockets that were sound time out, and those dial too. **A gateway must admit handshakes only as fast as its loops stay on time.** That is not built.
