@@ -1577,3 +1577,8 @@ by other work and by planted bugs that were tried beside it. So the run tells of
 `./tern mutate` was given 78 of the 79 bugs that had been planted since `c06151e8`, on `683b66ec`. Their named tests caught 76. `task-work-logged-late` was stopped unfinished, and `task-unlogged-work-redone`, which names no test, was not tried. Nor were the 486 older ones.
 
 **`guest-erasure-leaves-backlog` was missed.** `GuestSimulationTest` passes with it, and so did the seeds of 42 minutes on starved cores.
+
+## Run 20: `2c5889a6`, given up
+
+Eight clusters ran on 24 cores beside a whole test run, at a load average of up to 320, and the recorders stood still for half of the time. It was stopped after eight minutes, and was not judged.
+`rot`, `turnover`, `failing` and `backup` had ended. In `backup` the restore took over the 150 s that the check gives a command, and in `regions` the link emulator did not answer in time. Three cores for each cluster are too few.
