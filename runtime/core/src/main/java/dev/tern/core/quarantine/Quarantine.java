@@ -143,7 +143,7 @@ public final class Quarantine implements Bans {
   public boolean delays(String caller, ActorId actor, int method) {
     return guardsNodesFrom(caller, actor, method)
         || (covering(caller, actor, method) != null && resting())
-        || throttles(caller, actor, method);
+        || (resting() && throttle.holdsBackLetter(caller, actor, method, loop.millis()));
   }
 
   @Override

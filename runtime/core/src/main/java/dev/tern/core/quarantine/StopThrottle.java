@@ -22,6 +22,12 @@ final class StopThrottle {
   /** Fewer callers, or actors of one that speaks for many, are left to their own bans. */
   private static final int MANY = 5;
 
+  /**
+   * One caller's letters and reminders rest only from so many actors on. Fewer cost the loop less
+   * if they run together, under the limit that the first stop has cut, than if they outlast that.
+   */
+  private static final int MANY_ACTORS = 16;
+
   private enum Resting {
     NOBODY,
     ITS_CALLER,
@@ -32,7 +38,7 @@ final class StopThrottle {
 
   private record Source(String caller, String key) {}
 
-  private record Stop(String caller, long atMs, Resting resting) {}
+  private record Stop(String caller, long atMs, Resting resting, int sources) {}
 
   /** These have no more entries than the application has methods. */
   private final Map<Method, Stop> latest = new HashMap<>();
@@ -46,17 +52,17 @@ final class StopThrottle {
     SequencedMap<Source, Long> sources =
         lastStopsMs.computeIfAbsent(of, _ -> new LinkedHashMap<>());
     sources.putLast(new Source(caller, CallerNames.isOne(caller) ? "" : actor.key()), nowMs);
-    if (sources.size() > MANY) {
+    if (sources.size() > MANY_ACTORS) {
       sources.pollFirstEntry();
     }
     sources.values().removeIf(atMs -> nowMs - atMs > Ban.LASTS_MS);
     Resting resting = Resting.NOBODY;
-    if (sources.size() == MANY
+    if (sources.size() >= MANY
         && latest.get(of) instanceof Stop last
         && nowMs - last.atMs < IN_A_ROW_MS) {
       resting = last.caller.equals(caller) ? Resting.ITS_CALLER : Resting.EVERYBODY;
     }
-    latest.put(of, new Stop(caller, nowMs, resting));
+    latest.put(of, new Stop(caller, nowMs, resting, sources.size()));
     restUntilMs = nowMs + REST_MS;
   }
 
@@ -67,6 +73,12 @@ final class StopThrottle {
 
   boolean followsAStop(long nowMs) {
     return nowMs < restUntilMs;
+  }
+
+  boolean holdsBackLetter(String caller, ActorId actor, int method, long nowMs) {
+    return holdsBack(caller, actor, method, nowMs)
+        && latest.get(new Method(actor.type(), method)) instanceof Stop last
+        && (last.resting == Resting.EVERYBODY || last.sources == MANY_ACTORS);
   }
 
   boolean holdsBack(String caller, ActorId actor, int method, long nowMs) {
