@@ -129,3 +129,7 @@ After [its faults were mended](bugs/C9401-players-left-late-among-half-a-million
 | the same | One generator saw `left` run for 6,131 connected players, and three tentative answers without a verdict. The seven that finished read every actor back, and that one lost nothing. |
 
 So the storm feeds itself: handshakes starve the loops, sockets that were sound time out, and those dial too. **A gateway must admit handshakes only as fast as its loops stay on time.** That is not built.
+
+**The lobby from real sockets missed too, and by far.** `sockets-lobby.toml` ran once at scale 3 for two minutes, on the same commit, with 54,000 sockets on six servers of eight cores. Two of those lost three to five cores to steal.
+Its load rises to 150,000 updates a second. At about 75,000 the copy's loop took 0.78 of a core, which is **10 µs an update, against the goal of 4.** From 100,000 on, most updates failed, and the lobby did not recover while the load lasted.
+Its shard moved twice, and 43% of tentative updates were rejected. The verdict was `UNSAFE` and void: 2 million had no verdict when time was up. Nothing was forked, lost or applied twice. It is not traced.

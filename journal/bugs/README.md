@@ -4,7 +4,7 @@ These are the bugs that were known in `675720e5` or `77c1a9ed`, and those that w
 Each page says how its bug showed, its cause, its fix and its test. [The open ones](#the-open-ones) come first,
 and [the waits and refusals](../cost-of-safety.md) say what the fixes cost.
 
-Of 736 bugs, 618 are fixed, 15 are stated limits, 77 are partly fixed and 26 are open.
+Of 737 bugs, 618 are fixed, 15 are stated limits, 77 are partly fixed and 27 are open.
 A bug counts as partly fixed if its page admits that any of it is left, other than a limit that the manual states. The list is not complete: each area that was read closely gave more.
 
 A test class in the last column has a case that is marked `@ExpectedToFail` with the bug's id. `./tern bugs ID` runs [a script](../../tests/bugs/README.md) on real processes.
@@ -16,6 +16,7 @@ Each of these is open, or fixed only in part. Its page says what is left.
 
 ### Lost data and wrong answers
 
+- After two bad disks in one group, a host that was cut off might have a batch of a lost epoch confirmed. A simulated client did. [T9601](T9601-a-test-kept-an-owner-of-a-lost-epoch.md)
 - After one region's restore, a survivor's sleeping task goes on though an update of it was undone. [KN5](KN5-a-restore-finishes-no-task-that-had-begun.md)
 - A task can end half done and unlisted if a rejection hides a bug in a future that the weaver cannot follow. [E8003](E8003-a-rejection-hid-a-bug.md)
 - Among half a million sockets on small machines, a killed node's players starve their region as they return, and `left` runs for connected players. [C9401](C9401-players-left-late-among-half-a-million.md)
@@ -918,6 +919,7 @@ These are suspicions from reading, or places where nobody has looked.
 | [T9501](T9501-a-transport-test-raced-with-its-own-reader.md) | A transport test raced with its own reader. | fixed |
 | [P-21](P-21-a-first-read-is-refused-beside-a-flapping-link.md) | Beside a flapping link, the first read of an unused shared actor was refused. | **open** |
 | [E9501](E9501-a-run-that-diverged-did-logged-work-again.md) | A run that made other calls did logged work again. | fixed |
+| [T9601](T9601-a-test-kept-an-owner-of-a-lost-epoch.md) | A test kept an owner of a lost epoch, and expected no fork. | **open** |
 
 ## Other names of the same bugs
 
