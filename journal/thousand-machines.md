@@ -50,3 +50,8 @@ Settings were the defaults, but for `store.memory_mib = 1536` in the first run. 
    The long beat, which saves most on one machine, is not used where commits take that long. After a kill, heirs still refuse calls while they read cold actors.
 2. **Nothing broke at about 100 nodes a region.** All founded, failed over, and came back from a power cut unaided. Most late calls overlapped a process that was not running, and the control missed most of the same windows.
    A call costs six times as much on such machines, which have little to batch. Whether 200 a region work is still open.
+
+## Again, with standbys and at most 16 groups
+
+**The question.** That run had a group for every three nodes, and no standby. With the 16 groups to which a region now grows, and with standbys, does a call on machines of one core cost 200 µs, and does none fail in a kill?
+It is again the model at half the size, since a thousand machines for that long would cost more than is left to spend.
