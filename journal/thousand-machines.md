@@ -55,3 +55,7 @@ Settings were the defaults, but for `store.memory_mib = 1536` in the first run. 
 
 **The question.** That run had a group for every three nodes, and no standby. With the 16 groups to which a region now grows, and with standbys, does a call on machines of one core cost 200 µs, and does none fail in a kill?
 It is again the model at half the size, since a thousand machines for that long would cost more than is left to spend.
+
+**There is no answer: the largest region never came into service.** It was of `019766b8`, once, untrained, on 490 servers of one core, five of four under the directory, and five generators.
+Four regions, of 44 to 122 nodes, loaded their actors in about five minutes. Frankfurt, of 137, loaded none, so we gave the machines back after six. [K9601](bugs/K9601-a-storm-of-dials-kept-a-region-out-of-service.md) has what we saw.
+The run before had large machines under some store groups, and no standbys, so we do not know whether `e8a8abcd` would have done better here.

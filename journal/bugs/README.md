@@ -4,7 +4,7 @@ These are the bugs that were known in `675720e5` or `77c1a9ed`, and those that w
 Each page says how its bug showed, its cause, its fix and its test. [The open ones](#the-open-ones) come first,
 and [the waits and refusals](../cost-of-safety.md) say what the fixes cost.
 
-Of 737 bugs, 618 are fixed, 15 are stated limits, 77 are partly fixed and 27 are open.
+Of 738 bugs, 618 are fixed, 15 are stated limits, 77 are partly fixed and 28 are open.
 A bug counts as partly fixed if its page admits that any of it is left, other than a limit that the manual states. The list is not complete: each area that was read closely gave more.
 
 A test class in the last column has a case that is marked `@ExpectedToFail` with the bug's id. `./tern bugs ID` runs [a script](../../tests/bugs/README.md) on real processes.
@@ -35,6 +35,7 @@ Each of these is open, or fixed only in part. Its page says what is left.
 
 ### Crashes and hangs
 
+- A region of 137 machines of one core never came into service, under a storm of dials. [K9601](K9601-a-storm-of-dials-kept-a-region-out-of-service.md)
 - Going back a build can freeze an actor whose new field shares a collection. [U2008](U2008-going-back-froze-actors.md)
 - With one node down, the other two wait for it after a second power loss, if both restart together, or if both restart on disks that were full. [KN15](KN15-with-a-zone-down-a-second-machine-that.md), [S3101](S3101-two-full-disks-mended-in-turn-wait-for-the-absent.md)
 - Blocking work that fills the heap between waits, or on its own threads, ends node after node. Work that fills it quickly can end one now and then. [E221](E221-a-tasks-work-ended-node-after-node.md)
@@ -920,6 +921,7 @@ These are suspicions from reading, or places where nobody has looked.
 | [P-21](P-21-a-first-read-is-refused-beside-a-flapping-link.md) | Beside a flapping link, the first read of an unused shared actor was refused. | **open** |
 | [E9501](E9501-a-run-that-diverged-did-logged-work-again.md) | A run that made other calls did logged work again. | fixed |
 | [T9601](T9601-a-test-kept-an-owner-of-a-lost-epoch.md) | A test kept an owner of a lost epoch, and expected no fork. | **open** |
+| [K9601](K9601-a-storm-of-dials-kept-a-region-out-of-service.md) | A storm of dials kept a region of 137 small machines out of service. | **open** |
 
 ## Other names of the same bugs
 
