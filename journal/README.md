@@ -111,7 +111,7 @@ The *starting design* that some pages depart from was a plan made before the cod
 - [At full size: distant replicas, a follower that falls behind, and the runs on five sites](full-size.md)
 - [What the correctness work cost](cost-of-correctness.md)
 - [A second profile of the peak: needless collections, and the pace of a hot state](peak-profile.md)
-- [The peak and the lobby against 5bddda89](half-length-runs.md)
+- [The peak and the lobby against earlier releases](half-length-runs.md)
 - [The path of a call on its host's loop](call-path.md)
 - [A busy host dozes between beats](dozing.md)
 - [What a loaded region costs before it serves anything](commit-path.md)

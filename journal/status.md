@@ -4,11 +4,11 @@ What has been measured, missed and not run since `c06151e8`. [The known issues](
 
 ## Next
 
-1. What may be a loss or a wrong answer: [B9401](bugs/B9401-a-restore-left-two-sleeping-tasks-half-done.md), which has a seed, [C9401](bugs/C9401-players-left-late-among-half-a-million.md) and [T9401](bugs/T9401-failures-that-were-not-mended.md), which are not traced; E8003 and R9101, which have [a fix left](replaced-tests.md#is-a-fix-left-to-try); and a `SeasonBoard`'s ranks after a partial restore.
-2. A standby's replicas begin on three nodes, and a full one now costs the region its standby. Then [M9401](bugs/M9401-a-pooled-update-gets-a-second-deadline.md), whose page has the fix, and [four checks that are looser](replaced-tests.md#checks-that-are-looser-than-they-were). That page also lists the lesser promises that are weaker.
-3. The scripts of restores' known faults, and the backup of a million actors, on the last code. Attacks on what was [only read or not tried](#tried-by-others-than-their-authors).
-4. [What stands in the way of the peak](where-time-goes.md#what-stands-in-the-way), and the lobby, which has not run on the last code.
-5. The runs and the parts of the studio's work that are under [Not run](#not-run), and the house.
+1. Losses and wrong answers with [a fix left](replaced-tests.md#is-a-fix-left-to-try): KN5's sleeper, R9502, E8003's rest, and the question that T9601 leaves about hosts.
+2. Three storms that feed themselves, each seen once at scale: [handshakes after a gateway's death](full-gateways.md#half-a-million-again), which has `left` run for connected players; [a lobby that is fed by sockets](full-gateways.md#half-a-million-again); and [dials to a region's first nodes](bugs/K9601-a-storm-of-dials-kept-a-region-out-of-service.md).
+3. [The lobby's drain](full-size-lobby.md#what-is-left), above all the gate after a cut. Then [what stands in the way of the peak](where-time-goes.md#what-stands-in-the-way).
+4. [The checks that are looser](replaced-tests.md#checks-that-are-looser-than-they-were).
+5. The house, and what is under [Not run](#not-run).
 
 ## Built
 
@@ -33,6 +33,8 @@ What has been measured, missed and not run since `c06151e8`. [The known issues](
 | A lobby keeps nothing for each player. Full gateways | [pooled-updates.md](pooled-updates.md), [full-gateways.md](full-gateways.md) |
 | Store groups grow | [store-growth.md](store-growth.md) |
 | The server starts tasks, which can sleep. Lazy reminders. Game parts. An audience for each login service | [server-tasks.md](server-tasks.md), [due-reminders.md](due-reminders.md), [game-parts.md](game-parts.md) |
+| A game's own settings and metrics, upgrades in the test kit, and a whole archive | [second-studio.md](second-studio.md) |
+| A throttle in place of wide bans | [quarantine.md](quarantine.md#a-throttle-in-place-of-wide-bans) |
 
 ## Timed in turn
 
@@ -51,7 +53,8 @@ Each pair of rows had a machine of its own. A star marks a run whose cores waite
 | `5fcb1d82`, with the cheaper beats and the link | 68.0, 103.0\*, 68.9 | 1, 87, 1 |
 
 **A call now takes about 68 µs where it took 80, and the goal is 50. No run passed.** All three of the release's last runs met steal, so that saving rests on its quiet runs on other machines.
-The one window that still misses is `match_end` from singapore, by one or two calls of 90. The median call takes 2 ms longer than in the release. Not timed in turn: the half-length peak, the lobby, and sockets.
+The one window that still misses is `match_end` from singapore, by one or two calls of 90. The median call takes 2 ms longer than in the release. 
+[The half-length peak](half-length-runs.md) shows no gain beyond its noise: 7,289, 7,906 and 5,113 calls a CPU-second, against 7,274, 6,648 and 6,284. The third pair was starved, and no run passed. Not timed in turn: the lobby, and sockets.
 
 ## Measured once
 
@@ -59,23 +62,27 @@ On one machine, which was two to four times overloaded, unless said. Each page h
 
 | what | result | goal |
 | --- | --- | --- |
-| [The peak at full size](where-time-goes.md), four times, on 45 to 54 servers | 14, 16, 25 and 34% of players' updates on time. The last kept every safety rule, was void for its generators, and had no ready standby for frankfurt. The control missed most windows in each | passes |
+| [The peak at full size](where-time-goes.md), five times, on 45 to 63 servers | 14, 16, 25, 34 and 43% of players' updates on time. The last kept every safety rule and every standby, was not void, and took 156 µs a call. The control missed most windows in each | passes; 50 µs |
+| [The lobby at full size](full-size-lobby.md), twice, on 15 servers | Unsafe and void both times: 24 and 32 million updates had no verdict when time was up. Nothing was forked, lost or applied twice | passes |
+| [Three machines against 24](store-growth.md#three-machines-against-twenty-four) | Twice the calls within a p99 of 200 ms, on worse machines | fourfold |
+| [The peak on 500 machines](thousand-machines.md#again-with-standbys-and-at-most-16-groups) | One region never came into service | 200 µs |
 | A standby's cost, over none, before the cheaper beats | 20% more CPU; 65% more bytes to disk | 10%; 60% |
 | The tables' writes; a `match_end` | 14% fewer; 18% cheaper | half; half |
 | `lobby.toml` at 0.5 and half length, and `lobby-drain.toml`, on `d4967ef2` with counters, on a quiet machine | Both missed. The first had no result in 420 s, and the second had 16 million left after 100 s. The machine's one disk was at its limit in both | pass |
 | A drain | 358 bytes to disk an update; first verdicts after 8 to 12 s, since they wait for a rebase of the whole queue | 250; 2 s |
 | The ordering thread | 0.31 µs an update alone, and 0.5 to 0.75 on a shared node | 0.4 |
 | The link | A quiet actor's verdict beside a backlog at 8 Mbit/s takes 0.35 s, and took 10. It adds about 900 lines more than it deletes, and shipping is not on it | fewer lines |
-| A pooled update, on the copy's loop | 2.6 to 2.9 µs at 150,000 a second from 3 million players, with emulated gateways; 11 µs at 20,000 a second from real sockets | 4 |
-| An idle present player; an idle watcher, with the shipped clients | 8.4; 6.5 µs a second | 8; 0.7 |
+| A pooled update, on the copy's loop | 2.6 to 2.9 µs with emulated gateways. From real sockets 10 µs, and [the lobby collapsed](full-gateways.md#half-a-million-again) at 100,000 a second | 4; 150,000 |
+| An idle present player; an idle watcher, with the shipped clients | 8.4 to 9.4; 6.5 to 7.3 µs a second | 8; 0.7 |
 | A call over a socket; a push | 4.4 times the floor; 21 µs | 2.3; 20 |
-| [Half a million sockets](full-gateways.md#half-a-million-sockets), on 42 servers | 503,572 held, at 1,100 µs a call. Unsafe and void | |
-| A region that grows from 3 nodes to 24 and shrinks, twice, at 70 calls a second | No call failed as it grew. As it shrank, one run had a refusal and the other a call of 4.9 s, neither explained | none |
-| A killed node's 9,000 players | back in 19 s. Those who stayed were 38 and 56% on time, in void runs | 30 s; on time |
+| [Half a million sockets](full-gateways.md#half-a-million-again), twice, on 42 servers | 504,363 held, at 1,100 µs a call. Unsafe both times. In the second, a kill swamped its region | |
+| A region that grows from 3 nodes to 24 and shrinks, three times, at about 70 calls a second | No call failed as it grew. As it shrank, up to 7 calls of 10,395 did, since three starved nodes opened 900 shards at once | none |
 | A bystander during a daily reset | 6.2 ms, against 3.5 | under twice |
-| A post with its rank, at a million players | 63 to 77% of the rate at a thousand | half |
-| Eight scripts of known faults of tasks and answers, and 2,000 fresh seeds of `backups`, after `37f8e4b5` | The scripts showed no loss or wrong answer. One seed failed: B9401 | all pass |
-| `./tern test` | On `37f8e4b5`, with little beside it: 6,385 passed and one failed, in 1,384 s. In that case of `HeapIT` a node ran out of memory. The likely race is narrowed, and not gone ([E221](bugs/E221-a-tasks-work-ended-node-after-node.md)) | 900 s |
+| A post with its rank; a lookup in an index, at a million players | 63 to 84%; 5% of the rate at a thousand | half |
+| A season of 90 days with daily posts, in the test kit | 147 and 245 s | seconds |
+| [Backups](consistent-cut.md) | 2,000 fresh seeds restored whole on `16333f65`, and 21 of 40 failed without the cut's number. A million actors under load took 14 s, and failed no call | all pass |
+| Other fresh seeds | 2,000 of `growth` on `15f54d11`. 1,980 more with the link, of which only some had thin links. None failed | 5,000 with thin links |
+| `./tern test` | 6,481 passed and none failed, in 1,161 s, on `9409714e` with nothing beside it | 900 s |
 
 ## Tried by others than their authors
 
@@ -88,38 +95,39 @@ On one machine, which was two to four times overloaded, unless said. Each page h
 | Witnesses that hold batches | One torn backup, since fixed. No deploy or leave |
 | The link | Seven scripted cases held, of a deploy, a leave, a promotion and a restore |
 | Tasks that the server starts, or that sleep | E9401, since fixed. Sixteen scripted cases held; whether each loss in a restore is listed was not checked |
-| Pooled updates | Six promotions held. No deploy, restore or erasure |
+| Pooled updates | Six promotions, a deploy and four restores held. An erasure had waited for a week, since fixed |
 | Lazy reminders | They held beside trades and a leave. No deploy, promotion or restore |
-| Growing groups; minted keys and `@Added`; shipping only what lasts; R9101's vectors | **Only read** |
-| Giving up holders that lack disk; the game parts; `store.rejoins` | **Not tried** |
+| Growing groups; shipping only what lasts; full holders | 180 scripted runs held. R9501, since fixed, and R9502 |
+| The game parts; minted keys; `@Added` | [A rebuilt game](second-studio.md) held through kills, a cut, a deploy and a restore. No promotion or leave |
+| R9101's vectors; the stop throttle | **Only read** |
+| `store.rejoins`; the fixes of R9401 and E9501; the lobby's last three changes | **Not tried** |
 
 ## Missed, of the house
 
-- The tests take too long, and have not run on two cores. The manual has 78,500 words, against 45,000, and nothing checks its links. Its tables of waits were not checked against the code. The audit's [move](audit-move.md) is incomplete, and the scripts in `tests/lint/old-files.txt` are still excused from the lint.
-- `OwnedActor`, `ActorEffects`, `OwnershipRecord`, `CallMessage`, `BatchOrderer`, `TaskRun` and `TaskLog` are not split.
-- `SimStore` and `LocalReplicas` have passed 550 lines too. The duplicates were not gone through: 26 pairs share identical lines, as in `CallMessage`, `StoreSettings` and `StoreConfig`. Nobody has read the whole change for what it made dead.
-- Bans that widen are replaced only in part: E11, E12, E13 and E32 stay open in part.
+- The tests take too long, and have not run on two cores. The audit's [move](audit-move.md) is incomplete, and the scripts in `tests/lint/old-files.txt` are still excused from the lint.
+- The manual has 44,000 words. Most of the cut is text that moved beside its module. Only its author checked that no fact was lost, and its tables of waits were not checked against the code.
+- `runtime/` has 165,000 lines of source, against 139,000 in `c06151e8`. [Built](#built) lists what they bought, but not line by line.
+- Fourteen files have over 550 lines, among them `OwnedActor`, `ActorEffects` and `CallMessage`. The duplicates were not gone through, and nobody has read the whole change for what it made dead.
+- E12 and E32 stay open, and leaks that end nodes still widen a ban.
 - The memory budget is no proof. Followers' logs, peers' queues, promoted hosts and a link's large message lie outside it.
+- The bench does not report the bytes that a call writes and sends.
 
 ## Not run
 
-- The whole of `./tern promises`, `./tern audit` and `./tern mutate`. Only the scenarios `large`, `destroyed` and `spared` ran. So nobody has checked clients' records against all the promises since these changes.
-- Thousands of fresh seeds on the last code. Over successive builds there were about 4,400 with the link, of which a third had thin links, 900 of standbys, and 1,780 of growth.
-- `players-steps.toml` on 3 and 24 machines, which is rehearsed on one. The peak on 1,000 machines. A node of 100,000 sockets.
-- `lobby.toml` on the last code, on tmpfs, or at full size. The soak of `sockets-lobby.toml`.
-- The restore of a million actors. `./tern release` with the module of parts.
-- Stored presence, stored results and standbys of `c06151e8` are in no test's old data. The first and the last were opened by hand.
+- The whole of `./tern audit`. Its `bad-code` ran once on an overloaded machine, and failed ([E34](bugs/E34-a-leak-costs-a-second-node.md)).
+- Of `./tern mutate`, the 486 older planted bugs. Of the 79 new ones 76 were caught, two did not finish, and `guest-erasure-leaves-backlog` was missed. No plain case catches `store-votes-past-a-loss`.
+- Thousands of fresh seeds on the very last code.
+- The peak on 1,000 machines. A node of 100,000 sockets. The soak of `sockets-lobby.toml`. `lobby-drain.toml` on the last code.
 - On real nodes: a leave, a promotion or a deploy during a backup; a witness that gives batches back; `host.silence_ms`.
-- The sample does not use the game parts. Names, friends, the matchmaker and mail are not timed, and no part has met a deploy or a restore. Nobody has rebuilt the studio's game from the archive.
-- Of a developer's day, only the skipping of time is built.
-- Many new tests were not seen to fail without their fixes: most unit tests of placement, the link's window, logins, pools, heartbeats and the new interfaces for tasks, and most of those of tasks' earlier attacks.
+- The Grafana dashboard has not been opened in Grafana.
+- Many new tests were not seen to fail without their fixes: most unit tests of placement, the link's window, logins, pools, heartbeats, the throttles and the new interfaces for tasks, and most of those of tasks' earlier attacks.
 
 ## Unexplained, or rough
 
-- `HeapIT` and `SocketTest` each failed once in a whole run. A race in judging blocking work, and a crowded machine, are the likely causes. Neither is proved.
-- Several changes have no gain measured by themselves, among them two of the beats', the last two of failovers, and the window's floor for slow stores.
+- `HeapIT` once ran a node out of memory. Its margin is wider now, but the death was never reproduced. One case of `SocketTest` fails on an overloaded machine, so its class now runs with no cluster beside it.
+- Several changes have no gain measured by themselves, among them two of the beats', the last two of failovers, the lobby's last two, and the window's floor for slow stores.
 - On a crowded machine, sound nodes are sometimes named slow for some seconds. That counts against "All is well", which some tests assert.
-- In one flood at 256 MiB, 6 of 187 accepted updates of shared actors were not read back within 25 s. One starved run of sockets left 5 tentative answers without a verdict.
+- In one flood at 256 MiB, 6 of 187 accepted updates of shared actors were not read back within 25 s.
 - A hot copy's tentative answer waits for its commit unless that takes 100 ms, so it is late wherever commits are.
 - A group for each node is not the default. It halves a commit's time on separate machines, and nearly triples the logs' CPU.
 - The market's seeds seldom catch the planted `REPLY_BEFORE_COMMIT`: none of 1,000 did on `c48d401b`.
