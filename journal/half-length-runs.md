@@ -1,7 +1,7 @@
-# The peak and the lobby against 5bddda89
+# The peak and the lobby against earlier releases
 
-Each commit took turns with `5bddda89` on 32 AMD EPYC cores that ran nothing else, three times each, with no run to warm up. [The results](../docs/results.md#against-the-last-release) have the commands.
-All times in the workloads were halved. "Waited" is how many CPU-seconds the machine waited for its hypervisor, of about 8,000. No run that ended broke a rule of safety.
+Each commit took turns with a release on 32 AMD EPYC cores that ran nothing else, three times each, with no run to warm up. [The results](../docs/results.md#against-the-last-release) have the peak's command. The lobby's is the same, with `lobby.toml` and `--scale 0.5`.
+All times in the workloads were halved. "Waited" is how many CPU-seconds the machine waited for its hypervisor, of 8,000 to 16,000. No run that ended broke a rule of safety.
 
 ## The peak at 0.1, before any work on speed
 
@@ -47,6 +47,25 @@ That guess was right. `ce0e72a4` [wakes earlier for loads](dozing.md), and has [
 | `ce0e72a4` | 19 | 8,569 | 16: 34% slow syncs, 26% cold reads | 9.4 | 0.93, 1.29, 1.25 |
 
 A call takes 107 to 117 µs, of which the JIT has 9 to 11. Twice the release would be 82. Memory fell from 50 to 31 GiB only because the newer bench gives smaller heaps.
+
+## The peak at 0.1, against c06151e8
+
+Both builds ran with their defaults, so with standbys, which the last table's runs lacked. The workload's file is the same in both. No run passed.
+
+| commit | waited | calls a CPU-second | windows missed, of 531 | of those, slow syncs | p50 / p99 / p99.9, ms | longest waits, s | calls that failed in faults |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `c06151e8` | 14 | 7,274 | 97 | 98% | 9.9 / 360 / 774 | 1.27, 1.81, 1.48 | none |
+| `eb36a710` | 3 | 7,289 | 30 | 85% | 10.2 / 350 / 709 | 0.91, 1.61, 1.54 | none |
+| `c06151e8` | 4 | 6,648 | 77 | 98% | 9.4 / 369 / 918 | 1.29, 2.15, 1.52 | 6 |
+| `eb36a710` | 1 | 7,906 | 1 | not recorded | 10.0 / 340 / 676 | 1.48, 1.55, 1.45 | none |
+| `c06151e8` | 521 | 6,284 | 4, and rule 8 | 93% | 9.3 / 352 / 709 | 1.05, 1.61, 1.52 | none |
+| `eb36a710` | 2,375 | 5,113 | 334, and rule 8 | 53% | 13.5 / 381 / 778 | 1.30, 1.79, 1.49 | none |
+
+The medians are 6,648 and 7,289 calls a CPU-second. That is 10% more, but **no gain is shown:** the release's own runs span 990, which is more than the difference.
+The two quiet pairs gained 0 and 19%, and missed fewer windows. The third pair was starved, and the newer build's run four times as badly, so it says little either way.
+In the release's first two runs the control missed in nearly all the same windows, so the machine's disk had a part in them. The median call is 0.3 to 0.6 ms slower in the quiet pairs. Every run took 35 to 36 GiB.
+
+The lobby was not run against this release.
 
 ## Players at 4
 

@@ -1,7 +1,7 @@
 # Replaced tests, and what is left of the losses
 
 A fault test may be replaced only by one as strict, and a bug that loses data is closed only once no fix is left to try.
-This page checks both for the changes from `178e68d5d` to `63276f4e3`. The judgements are model-labelled, by a model that wrote none of those changes. They come from reading the diffs. No test or seed was run for them.
+This page checks both for the changes from `178e68d5d` to `7148ece65`. The judgements are model-labelled, by a model that wrote none of those changes. They come from reading the diffs. No test or seed was run for them.
 Earlier changes were read in the same way. This page has them at `d85df2907`, `814d4ef0d` and `178e68d5d`, with the seeds that had failed and the trials on real processes.
 
 ## Checks that are looser than they were
@@ -13,6 +13,7 @@ Each was changed after it had failed.
 | `CutOffRegionServes` | While a region's store is in trouble, and for 4 s after, a refusal is excused if the store has had a cold start since the copy last served. Before, that took a new epoch within those 4 s. So a shard that is slow to open between two outages now passes. [T9401](bugs/T9401-failures-that-were-not-mended.md) has the seed. | Only a change of the product, so that copies serve on through a cold start. The old check demanded more than was built: `c06151e8` says too that a cold start ends every epoch. But the promises did not list that refusal, and now do. |
 | `StoreRegressionTest`, of a member that ran on after it was declared gone | Its two successors lack an owner of a lost epoch that outlives the loss. The old script had one, beside two bad disks, and forked in 4 seeds of 100, as in 1 before these changes. That is outside the fault model. [T9601](bugs/T9601-a-test-kept-an-owner-of-a-lost-epoch.md) | Have each batch name the cold start of its epoch, and bring the script back. |
 | `SimulationTest`'s coverage | It no longer asks that a seed have work done again. By reading, only [a bug](bugs/E9501-a-run-that-diverged-did-logged-work-again.md) had led there. | Seeds with logs of older formats. |
+| `SocketTest` | Its assertions are the same, but it now runs with no other cluster beside it. So it no longer shows [late answers on a starved machine](bugs/L9-late-answers-at-a-restart-and-in-a-flood.md). | Mend those, and let it share the machine again. |
 
 The four that this page called looser at `178e68d5d` are strict again, and so is a later one.
 
@@ -44,10 +45,10 @@ And these for a change of behaviour, or of an interface:
 | R1.b, and the lines of service | as strict | They pass over `launch` and calls that sleep. Both kinds are new, and R118 follows them to their ends. |
 | R107 | as strict | Pooled keys, which are new to the check, are judged as R121. |
 | `LayeringTest` | contract | The sample may use the game parts, which are public. |
-| `CatchUpTest` | as strict | Its window is 2 MiB, not 32. The old cases keep their assertions, with a log that no longer fits it. |
 | `FullHeapTest`, `OldDataIT`, `WipedFounderTest`, `StoreStandby`, `SimGroupLog` | as strict | Code was moved, or follows a new interface. |
 | `StandbyTest`, `ServerTasksTest`, `TaskAttacksTest`, `GamePartsTest`, `StuckTasksIT` | stricter | Each has more cases, or more exact ones. |
-| The workloads and the planted bugs | as strict | None was changed or deleted. Three planted bugs are new. |
+| `SurvivingTaskTest`, of a survivor's sleeper | stricter | It had asserted the coin that KN5 makes. A marked case now demands that there be none. |
+| The workloads and the planted bugs | as strict | No workload was changed. Three planted bugs are new, one was refreshed, and none was deleted. |
 
 ## The promises
 
@@ -71,7 +72,7 @@ One is weaker with no change of its words. A witness that was out of reach at a 
 | [R9502](bugs/R9502-a-standby-alone-can-lack-a-shard-that-moved.md) | **no** | It is open. Release a shard only once the standby itself holds it in its new group. |
 | [KN5](bugs/KN5-a-restore-finishes-no-task-that-had-begun.md), for one region | **no**, in part | What had ended cannot be saved, and is named. But a survivor's sleeping task goes on, and pays though its debit was undone. One that was awake is listed as stuck. To list all sleepers [would strand too many](server-tasks.md). List those that heard from another actor after the backup began. |
 | [E8003](bugs/E8003-a-rejection-hid-a-bug.md) | **no**, in a corner | The three kinds of future that were named are now adopted. A stage that is chained by a method reference, as in `DONE::thenRun`, can still hide a bug. The weaver could adopt the receiver where such a reference is made. |
-| [C9401](bugs/C9401-players-left-late-among-half-a-million.md) | **no**, in part | Three causes are mended. Why `left` ran for connected players is not shown, and the run has not been repeated at its size. Holds could be handed over with their shard. |
+| [C9401](bugs/C9401-players-left-late-among-half-a-million.md) | **no**, in part | Three causes are mended. A second run of that size still had late leaves, and `left` ran for connected players in a storm of handshakes. Holds could be handed over with their shard. |
 | [B9401](bugs/B9401-a-restore-left-two-sleeping-tasks-half-done.md) | yes | A look at the clock now ends however the clocks swing. Each half of the fix has a case and a planted bug, and the audit that found it is no looser. |
 | [R9101](bugs/R9101-a-restart-on-old-disks-tears-the-standbys-cut.md) | yes | No cold start is forgotten within a term, and a full history forks the vector. Two starts at one position are told apart by 20 random bits, so one such pair in a million is not. |
 | [R9501](bugs/R9501-giving-up-full-holders-dropped-marked-updates.md) | yes | A marked build keeps holders that were ready. What its page leaves to build would end a wait, and no loss. |
