@@ -93,6 +93,8 @@ It runs all its 650 seeds again with new numbers while any branch is unreached. 
 
 We guessed that tests in real time are starved because they share the runner's session with the simulations. A busy thread in such a session got 0.5 to 0.8 of a core beside four other sessions, and 0.36 in its own, on Linux 7.3. So they stay there.
 
+Once `SimulationTest` no longer waited for [a branch that only a bug had reached](replaced-tests.md#checks-that-are-looser-than-they-were), it took 673 s, and the whole run 1,161.
+
 ## A trap
 
 Failsafe 3.6.1 ignores `-DskipTests`, so a build for lint alone ran every process test. The root POM now passes the property on.
