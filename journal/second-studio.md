@@ -2,6 +2,7 @@
 
 A first game on c06151e8 needed a workaround for nearly everything around its actors. It was built again on d75ccc316,
 and tried as a new user would: from the release archive and its manual, outside the checkout. The machine was overloaded, so nothing here measures speed.
+It needed three workarounds. On the archive of 02f7b622f it needed none, as the last section tells.
 
 ## What was built
 
@@ -35,7 +36,7 @@ The first game's guild chat and its matches at 20 Hz were left out.
 After the restore, 4 of 1,133 checks found too few rents. The check was at fault: it repeated calls back to back, and each set a reminder of
 the same name, which replaces the last. A second restore, with those calls spaced as in the run, had all 288 rents, each once.
 
-Not tried: the C# client, a million players in any part, a promotion or the restore of one region, and logins on more than one node.
+Not tried then: the C# client, a million players in any part, a promotion or the restore of one region, and logins on more than one node.
 Presence went through a cut only in the test kit, and through no kill, deploy or restore.
 
 ## The workarounds
@@ -55,3 +56,34 @@ Presence went through a cut only in the test kit, and through no kill, deploy or
 - Nine secured nodes on four busy cores were not ready within 180 s of a restart, beside a running test. The cause was not sought, and the trial went on with six open nodes.
   `tern up` printed only the log's lines about stalls. That was mended, and not tried again.
 - The manual did not say that lookups heed case, that equal scores share a rank, or that a player keeps a withdrawn mail which he has fetched. It does now.
+
+## Again, on 02f7b622f
+
+The game's sources went unchanged into a project from the new archive's `tern new`, with an empty Maven repository. Both builds compiled, and the 8 tests passed.
+
+| earlier workaround | now |
+| --- | --- |
+| A node run by hand for logins | `tern up --rules` made two secured regions of three nodes. Seven good and bad tokens of the two issuers got the right answer at each node: at first, after two nodes restarted while the issuers were down, and after the restore. |
+| A hit's number outside Java | It is decimal over HTTP and in TypeScript, though still a string: `"107"`. |
+| `javap` | Not needed. The manual names the package and links to the archive's sources, which have every signature. There is no Javadoc, and a project's `lib` has no source jars. |
+
+That cluster took the 24 players' load, under a service's token. Besides, 18 mutual friends logged in from both issuers with the TypeScript client. Six stayed online, and twelve came or went at each fault.
+A stream of new players took one ticket each, in three queues, of which one served both regions. Six lone tickets waited through each fault, and got a partner after it.
+
+| fault | every friend's view was right | the lone tickets |
+| --- | --- | --- |
+| A node of each region was killed, while the webhook and the issuers were down. | after 10 s, with the nodes still dead | matched |
+| A region was cut off for 30 s. | after 11 s within each region, and 5 s after the heal across them | matched |
+| The second build was rolled out. | after 11 to 13 s, in each of six rounds | matched |
+| A second backup under load was restored into a new cluster, and only some friends came back. | 3 s after they did | matched |
+
+A player is meant to stay online for 7 to 12 s after he goes. None of the six who stayed was shown offline in the kill, the cut or the deploy.
+Each of 912 tickets ended in exactly one match of two. The game's 736 checks were right before the restore, and its 829 after it, when the calls that ended after the backup began had been repeated under their keys.
+The webhook got no match twice before the restore, and 8 repeats in all after it. The old cluster had gone on for some seconds after its backup.
+
+The check of the tickets also asked that each match be reported by then, and failed for two matches, and for one of them again after the restore. Both had ended while the webhook was down, and the mock fails a fifth of its calls at any time.
+One was reported within three minutes. The other took 13: its last refused attempt was seen at the mock, and the next came after the restore, within the pause that the manual gives.
+A first count of the lone tickets that still waited had a race of its own, so for the kill, the cut and the deploy their matches are the only evidence.
+
+Not tried: the C# client, a real login service, a million players in any part, any speed, a promotion, a leave, the restore of one region, and a watch that stays open across a restore.
+The hung service and the 300,000 resets were not repeated.
