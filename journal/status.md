@@ -51,9 +51,12 @@ Each pair of rows had a machine of its own. A star marks a run whose cores waite
 | `19a6f9c0`, before the cheaper beats | 96.0\*, 85.8, 87.8 | 24, 8, 1 |
 | `c06151e8` | 87.0\*, 118.6\*, 100.3\* | 15, 123, 61 |
 | `5fcb1d82`, with the cheaper beats and the link | 68.0, 103.0\*, 68.9 | 1, 87, 1 |
+| `c06151e8` | 91.3, 88.3, 80.8 | 8, 8, 9 |
+| `9409714e`, the last code | 82.8, 72.8, 75.6 | 9, 1, 2 |
 
-**A call now takes about 68 µs where it took 80, and the goal is 50. No run passed.** All three of the release's last runs met steal, so that saving rests on its quiet runs on other machines.
-The one window that still misses is `match_end` from singapore, by one or two calls of 90. The median call takes 2 ms longer than in the release. 
+**On a quiet machine a call takes 76 µs where it took 88, by the medians, and the goal is 50. No run passed.** The ranges overlap a little.
+The window that always misses is `match_end` from singapore, by one or two calls of 90. The median call takes 2.5 ms longer than in the release.
+
 [The half-length peak](half-length-runs.md) shows no gain beyond its noise: 7,289, 7,906 and 5,113 calls a CPU-second, against 7,274, 6,648 and 6,284. The third pair was starved, and no run passed. Not timed in turn: the lobby, and sockets.
 
 ## Measured once
