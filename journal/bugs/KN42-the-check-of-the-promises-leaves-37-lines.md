@@ -1,6 +1,6 @@
 # KN42. The check of the promises leaves 37 lines unexercised, excuses more under R5.d than it did
 
-**Open.**
+**Open.** The list has grown since, and [the last run](../../tests/promises/RESULTS.md) left 46 of 143 lines unexercised.
 
 **Found by** A reading of the project's own records.
 
