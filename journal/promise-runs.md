@@ -1582,3 +1582,9 @@ by other work and by planted bugs that were tried beside it. So the run tells of
 
 Eight clusters ran on 24 cores beside a whole test run, at a load average of up to 320, and the recorders stood still for half of the time. It was stopped after eight minutes, and was not judged.
 `rot`, `turnover`, `failing` and `backup` had ended. In `backup` the restore took over the 150 s that the check gives a command, and in `regions` the link emulator did not answer in time. Three cores for each cluster are too few.
+
+## Planted bugs on `9409714e`
+
+Seven minutes were left for `./tern mutate`, on 28 cores. It took the bugs that name one unit test in the order of their names, and came as far as `S8`. **120 were caught by their tests,** the three newest among them.
+Four earlier ones had no verdict when it was stopped, so their tests may have missed them: `C1-no-woven-checks`, `G221-sighting-saved-late`, `K10-survivors-not-bound` and `K224-lost-region-holds-no-keys`.
+With the 76 above, 196 of the 568 have been seen caught, one was missed, and the other 371 have no verdict.
