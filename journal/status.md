@@ -85,6 +85,7 @@ On one machine, which was two to four times overloaded, unless said. Each page h
 | A season of 90 days with daily posts, in the test kit | 147 and 245 s | seconds |
 | [Backups](consistent-cut.md) | 2,000 fresh seeds restored whole on `16333f65`, and 21 of 40 failed without the cut's number. A million actors under load took 14 s, and failed no call | all pass |
 | Other fresh seeds | 2,000 of `growth` on `15f54d11`. 1,980 more with the link, of which only some had thin links. None failed | 5,000 with thin links |
+| [The check of the promises](../tests/promises/RESULTS.md), on the last code | In 46 scenarios with 1.6 million answers and 285 faults, no line about a loss or a wrong answer broke. 95 lines held, 46 were not exercised, and two of service broke: P-22 and P-17 | none breaks |
 | `./tern test` | 6,481 passed and none failed, in 1,161 s, on `9409714e` with nothing beside it | 900 s |
 
 ## Tried by others than their authors
@@ -118,7 +119,7 @@ On one machine, which was two to four times overloaded, unless said. Each page h
 ## Not run
 
 - The whole of `./tern audit`. Its `bad-code` ran once on an overloaded machine, and failed ([E34](bugs/E34-a-leak-costs-a-second-node.md)).
-- Of `./tern mutate`, the 486 older planted bugs. Of the 79 new ones 76 were caught, two did not finish, and `guest-erasure-leaves-backlog` was missed. No plain case catches `store-votes-past-a-loss`.
+- Most of `./tern mutate`. Of 568 planted bugs 196 were caught, `guest-erasure-leaves-backlog` was missed, and 371 have no verdict. No plain case catches `store-votes-past-a-loss`.
 - Thousands of fresh seeds on the very last code.
 - The peak on 1,000 machines. A node of 100,000 sockets. The soak of `sockets-lobby.toml`. `lobby-drain.toml` on the last code.
 - On real nodes: a leave, a promotion or a deploy during a backup; a witness that gives batches back; `host.silence_ms`.

@@ -4,7 +4,7 @@ These are the bugs that were known in `675720e5` or `77c1a9ed`, and those that w
 Each page says how its bug showed, its cause, its fix and its test. [The open ones](#the-open-ones) come first,
 and [the waits and refusals](../cost-of-safety.md) say what the fixes cost.
 
-Of 738 bugs, 618 are fixed, 15 are stated limits, 77 are partly fixed and 28 are open.
+Of 739 bugs, 618 are fixed, 15 are stated limits, 77 are partly fixed and 29 are open.
 A bug counts as partly fixed if its page admits that any of it is left, other than a limit that the manual states. The list is not complete: each area that was read closely gave more.
 
 A test class in the last column has a case that is marked `@ExpectedToFail` with the bug's id. `./tern bugs ID` runs [a script](../../tests/bugs/README.md) on real processes.
@@ -57,6 +57,7 @@ Each of these is open, or fixed only in part. Its page says what is left.
 - While a region of three is away, new names stop if one of the directory's four other members is down too. A one-region cluster's directory is not rebuilt in place. [More](../directory-members.md)
 - The full evening peak has never met its deadlines, and other aims of speed are missed. [KN19](KN19-the-target-load-has-never-met-its-deadlines.md), [KN29](KN29-after-a-failover-with-17-million-actors-on.md), [KN34](KN34-stated-aims-are-missed-2-times-the-last.md)
 - In a build with a `@Survives` method, a region whose standby and spare are both away, or both lack disk, sends nothing abroad, not even what restarted regions wait to hear from it. [T9001](T9001-verdicts-stop-while-standby-and-spare-lack-disk.md)
+- A few tentative reads were refused as a store stalled soon after a node's return. [P-22](P-22-reads-are-refused-as-a-store-stalls-after-a-restart.md)
 - A first read of a shared actor can be refused beside a link that flaps. [P-21](P-21-a-first-read-is-refused-beside-a-flapping-link.md)
 - A few calls fail when 21 of a region's 24 starved nodes are drained together. [T9401](T9401-failures-that-were-not-mended.md)
 - A lookup in an index of a million entries is twenty times slower than in one of a thousand. [More](../game-parts.md)
@@ -89,7 +90,7 @@ Each of these is open, or fixed only in part. Its page says what is left.
 
 ### Gaps in the checks
 
-- `./tern promises` breaks two lines of service, and leaves 37 unexercised. [KN37](KN37-the-check-of-the-promises-is-not-clean.md), [KN42](KN42-the-check-of-the-promises-leaves-37-lines.md)
+- `./tern promises` breaks two lines of service, and leaves 46 unexercised. [KN37](KN37-the-check-of-the-promises-is-not-clean.md), [KN42](KN42-the-check-of-the-promises-leaves-37-lines.md)
 - Neither `./tern mutate` nor `./tern audit` has passed whole. [T4](T4-planted-bugs-that-nothing-catches.md), [T5](T5-the-audit-passes-broken-promises.md)
 - A few checks are looser than they were, or their failures were never traced. [WC1](WC1-checks-that-were-loosened.md), [more](../replaced-tests.md#checks-that-are-looser-than-they-were)
 - No seed reaches a real standby's filling, a dozing host or detours. [KN43](KN43-no-seed-reaches-ticks-events-presence-or-a.md)
@@ -127,7 +128,6 @@ These are suspicions from reading, or places where nobody has looked.
 
 ### Not run
 
-- The check of the promises last ran whole on `ebe7ffed`. Three small changes came after it: O4301, O4302, and an `Error` in M3's guard. Nobody but their author has read those.
 - The whole audit and the whole of `./tern mutate`, on any code since `77c1a9ed`.
 - The scripts of the 90 bugs that were found in `77c1a9ed` last ran on `79881dd9`, with their controls left out. None showed its bug. Those that promote a region, and those of K901 and X909, were given the options, rules and names that CHANGELOG.md now asks for, which nobody else has checked. R908's and E911's could not tell.
 - These fixes were only read by someone else, and not attacked on real processes: R901, R904, R906, R908 to R911, R1101 to R1105, O904, O906, O912 to O914, O1002, O1006, D906 to D909, D911, C901, V1002, X901, X903, X906, M902, M903, A902, C1005, K901, K904, KN20, M121, U909, U2012, E905, E1109, V2001 to V2003, WD4, WD8, WD11, WD12, KN7, O2002, O2003, X902, X905, A903 and K221. The standbys' succession had one run.
@@ -922,10 +922,11 @@ These are suspicions from reading, or places where nobody has looked.
 | [E9501](E9501-a-run-that-diverged-did-logged-work-again.md) | A run that made other calls did logged work again. | fixed |
 | [T9601](T9601-a-test-kept-an-owner-of-a-lost-epoch.md) | A test kept an owner of a lost epoch, and expected no fork. | **open** |
 | [K9601](K9601-a-storm-of-dials-kept-a-region-out-of-service.md) | A storm of dials kept a region of 137 small machines out of service. | **open** |
+| [P-22](P-22-reads-are-refused-as-a-store-stalls-after-a-restart.md) | As a store stalled soon after a node's return, some tentative reads were refused. | **open** |
 
 ## Other names of the same bugs
 
-P-1 to P-21 are the findings of [the check of the promises](../promise-runs.md). An id with K is a defect that the documents already admitted.
+P-1 to P-22 are the findings of [the check of the promises](../promise-runs.md). An id with K is a defect that the documents already admitted.
 
 | id | is |
 | --- | --- |
