@@ -11,9 +11,9 @@ Each was changed after it had failed.
 | check | what it no longer catches | what would restore it |
 | --- | --- | --- |
 | `CutOffRegionServes` | While a region's store is in trouble, and for 4 s after, a refusal is excused if the store has had a cold start since the copy last served. Before, that took a new epoch within those 4 s. So a shard that is slow to open between two outages now passes. [T9401](bugs/T9401-failures-that-were-not-mended.md) has the seed. | Only a change of the product, so that copies serve on through a cold start. The old check demanded more than was built: `c06151e8` says too that a cold start ends every epoch. But the promises did not list that refusal, and now do. |
-| `StoreRegressionTest`, of a member that ran on after it was declared gone | Its two successors lack an owner of a lost epoch that outlives the loss. The old script had one, beside two bad disks, and forked in 4 seeds of 100, as in 1 before these changes. That is outside the fault model. [T9601](bugs/T9601-a-test-kept-an-owner-of-a-lost-epoch.md) | Have each batch name the cold start of its epoch, and bring the script back. |
 | `SimulationTest`'s coverage | It no longer asks that a seed have work done again. By reading, only [a bug](bugs/E9501-a-run-that-diverged-did-logged-work-again.md) had led there. | Seeds with logs of older formats. |
-| `SocketTest` | Its assertions are the same, but it now runs with no other cluster beside it. So it no longer shows [late answers on a starved machine](bugs/L9-late-answers-at-a-restart-and-in-a-flood.md). | Mend those, and let it share the machine again. |
+
+`SocketTest` runs beside other clusters again. The script of `StoreRegressionTest` that forked is back unchanged, marked as expected to fail for [T9601](bugs/T9601-a-test-kept-an-owner-of-a-lost-epoch.md).
 
 The four that this page called looser at `178e68d5d` are strict again, and so is a later one.
 

@@ -128,7 +128,7 @@ On one machine, which was two to four times overloaded, unless said. Each page h
 
 ## Unexplained, or rough
 
-- `HeapIT` once ran a node out of memory. Its margin is wider now, but the death was never reproduced. One case of `SocketTest` fails on an overloaded machine, so its class now runs with no cluster beside it.
+- `HeapIT` once ran a node out of memory. Its margin is wider now, but the death was never reproduced. One case of `SocketTest` fails on an overloaded machine.
 - Several changes have no gain measured by themselves, among them two of the beats', the last two of failovers, the lobby's last two, and the window's floor for slow stores.
 - On a crowded machine, sound nodes are sometimes named slow for some seconds. That counts against "All is well", which some tests assert.
 - In one flood at 256 MiB, 6 of 187 accepted updates of shared actors were not read back within 25 s.

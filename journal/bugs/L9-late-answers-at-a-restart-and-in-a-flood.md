@@ -32,7 +32,6 @@ HTTP and WebSockets are now served by a loop of their own beside each host loop,
 Repeated 150 times in one JVM on busy cores, it failed only the first time, with "this node is behind". Its node is started in the test's own JVM, and rehearsed nothing. `TernNode.awaitReady` now does. On three cores under a load of about 40, that case alone was refused as too far behind in every run. It failed once more in a whole run under a load of 230 on 32 cores. Beside the rest of the suite alone, its 300 updates took 0.28 s of the 1.4 s that they have.
 It failed likewise under a load of over 100, after updates came to be pooled. Its own are not pooled, and as the first case of a JVM on a quiet machine they took 0.42 and 0.44 s. Its limits are unchanged.
 It failed a third time in a whole run under a load of over 100. It is the ninth case of its class and loads hardly a class, so cold code is not the cause there. In 12 runs under a load of 120 it took 0.25 to 0.9 s.
-It then failed in the next crowded run too. It bears cores that are about five times too busy, so the runner now gives it the pool of real time alone. That does not shield it from other work on the machine.
 
 **Left** A request on an open connection is late if the HTTP loop itself is starved, as when thousands of connections share a part of one core with cold code. `LateCallsTest.aCallOnAnOpenConnectionIsAnsweredInTimeThoughItsLoopGetsNoTurn` is expected to fail, and does so every time. `./tern bugs L9` shows it with real nodes in some restarts.
 Answering from another thread is not safe, since the loop may close the descriptor meanwhile. Under TLS the accepting thread refuses nothing.

@@ -1,6 +1,6 @@
 # T9601. A test kept an owner of a lost epoch, and expected no fork
 
-**The test is replaced.** The product is unchanged. The fork was real, and lies outside [the fault model](../../docs/promises.md#the-fault-model). One question about hosts is left, at the end.
+**Open.** The old script is kept as `anOwnerOfALostEpochHasNothingConfirmed`, which is expected to fail. The product is unchanged. The fork was real, and lies outside [the fault model](../../docs/promises.md#the-fault-model). One question about hosts is left, at the end.
 
 **Showed** Seed 7 of `StoreRegressionTest#aMemberThatRanOnAfterItWasDeclaredGoneSetsItsLogAside` broke `NoFork`. The checker was right.
 

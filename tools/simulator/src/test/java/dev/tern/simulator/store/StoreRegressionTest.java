@@ -32,6 +32,7 @@ import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the store's seeds have found, each played on purpose, under a few different timings. */
 final class StoreRegressionTest {
@@ -119,6 +120,35 @@ final class StoreRegressionTest {
           old.disk = copy.copy();
           episodes.nemesis.isolate(living);
           cluster.quietMachines.clear();
+          cluster.links.remove(lag);
+          old.start();
+          long nowNanos = cluster.world.nanos();
+          cluster.history.accept(new StoreHistory.AcceptedLoss(0, nowNanos, nowNanos));
+          episodes.operator.require(
+              "the two did not go on", () -> episodes.operator.declareGone(living), old::isReady);
+
+          episodes.operator.heal();
+
+          assertThat(cluster.world.counters()).containsKey("store: damaged data was set aside");
+        });
+  }
+
+  /** The same, with an owner of a lost epoch that outlives the loss. */
+  @Test
+  @ExpectedToFail("T9601")
+  void anOwnerOfALostEpochHasNothingConfirmed() {
+    play(
+        3,
+        (cluster, episodes) -> {
+          StoreMachine old = cluster.machines.get(0);
+          StoreMachine living = cluster.machines.get(1);
+          StoreMachine lagging = cluster.machines.get(2);
+          SimDisk copy = old.disk.copy();
+          SimLinks.Cut lag = episodes.nemesis.isolate(lagging);
+          cluster.world.runForMs(4_000);
+          old.halt(false);
+          old.disk = copy.copy();
+          episodes.nemesis.isolate(living);
           cluster.links.remove(lag);
           old.start();
           long nowNanos = cluster.world.nanos();
