@@ -6,13 +6,13 @@ package dev.tern.core;
  */
 public final class Formats {
   /** Messages between nodes, and between clients and nodes. */
-  public static final Span WIRE = new Span(8, 8);
+  public static final Span WIRE = new Span(9, 9);
 
   /** A node's data folder: its logs and tables, and the records in them. */
-  public static final Span DISK = new Span(3, 8);
+  public static final Span DISK = new Span(3, 9);
 
   /** A backup's files, and the records in them. */
-  public static final Span BACKUP = new Span(1, 7);
+  public static final Span BACKUP = new Span(1, 8);
 
   /** The versions of one format that a release can work with. */
   public record Span(int oldest, int newest) {
