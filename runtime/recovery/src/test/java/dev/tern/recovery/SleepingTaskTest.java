@@ -90,11 +90,11 @@ final class SleepingTaskTest {
   }
 
   @Test
-  void anErasureEndsIt() {
+  void anErasureWaitsForItsEnd() {
     drill.erase(CoinJarType.INSTANCE, "ana");
-    drill.world.runForMs(SLEEP_S * 1000);
 
-    assertThat(tags(drill, "cy")).containsExactly(0);
+    assertThat(tags(drill, "bo")).containsExactly(0, -1);
+    assertThat(tags(drill, "cy")).containsExactly(0, 1);
   }
 
   private void restore(String lost, BackupFolder backup) {

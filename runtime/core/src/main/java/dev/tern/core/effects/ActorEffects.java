@@ -218,16 +218,14 @@ public final class ActorEffects {
         case Effect.LaterDeletion(long delayMs) -> expiry.deleteAfter(delayMs);
         case Effect.Deletion _ -> {
           shard.host().stats().add(HostStats.Event.ACTOR_DELETED);
-          tasks.wakeAll();
           timers.clear();
-          agenda.clear();
+          agenda.clear(tasks::wake);
           leases.cleared();
           expiry.deleted();
         }
         case Effect.Clearing _ -> {
-          tasks.wakeAll();
           timers.clear();
-          agenda.clear();
+          agenda.clear(tasks::wake);
           leases.cleared();
         }
       }
@@ -262,11 +260,8 @@ public final class ActorEffects {
     want();
   }
 
-  /**
-   * For an actor that an operator has deleted. Its sleeping tasks end here. Save its header next.
-   */
+  /** For an actor that an operator has deleted. Save its header next. */
   public void erased() {
-    agenda.clear();
     take(List.of(new Effect.Deletion()), seat.live());
     dispatch();
   }
@@ -277,8 +272,9 @@ public final class ActorEffects {
     want();
   }
 
-  public boolean isAsleep(CallId task) {
-    return tasks.isAsleep(task);
+  /** See {@link TaskStorage#sleeper}. */
+  public byte @Nullable [] sleeper(CallId task) {
+    return tasks.sleeper(task);
   }
 
   /** For a deleted actor that an operator puts back. Save its header next. */

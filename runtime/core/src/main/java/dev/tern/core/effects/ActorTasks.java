@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one actor's tasks keep in its header. A task that only sleeps is a reminder there, which
@@ -54,8 +55,14 @@ final class ActorTasks implements TaskStorage.Header {
     return new Input(sleeper.letter().arguments()).readInt();
   }
 
-  boolean isAsleep(CallId task) {
-    return agenda.find(nameOf(task)) != null;
+  static byte[] packedIn(Reminder sleeper) {
+    Input in = new Input(sleeper.letter().arguments());
+    in.skip(Integer.BYTES);
+    return in.readBytes();
+  }
+
+  byte @Nullable [] sleeper(CallId task) {
+    return agenda.find(nameOf(task)) instanceof Reminder it ? packedIn(it) : null;
   }
 
   void await(Consumer<TaskStorage.Header> turn) {
@@ -101,17 +108,11 @@ final class ActorTasks implements TaskStorage.Header {
     return hasRoom;
   }
 
-  /** For an actor whose reminders are about to be dropped. Its tasks go on. */
-  void wakeAll() {
-    agenda.all().stream().filter(ActorTasks::isSleeper).forEach(this::wake);
-  }
-
-  private void wake(Reminder sleeper) {
-    Input in = new Input(sleeper.letter().arguments());
-    in.skip(Integer.BYTES);
+  /** Takes up a task that is leaving the header, whether or not it is due and there is room. */
+  void wake(Reminder sleeper) {
     long lateMs = Math.max(0, post.shard().host().regionClock().nowMs() - sleeper.dueMs());
     post.tasks()
-        .wake(in.readBytes(), lateMs, sleeper.letter().doubt() == Send.Doubt.REPEATED, seat);
+        .wake(packedIn(sleeper), lateMs, sleeper.letter().doubt() == Send.Doubt.REPEATED, seat);
   }
 
   private static String nameOf(CallId task) {

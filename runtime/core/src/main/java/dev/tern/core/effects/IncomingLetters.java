@@ -144,7 +144,8 @@ final class IncomingLetters {
                   item.arguments(),
                   item.player(),
                   room,
-                  item.otherwise()));
+                  item.otherwise(),
+                  false));
         }
       }
     }

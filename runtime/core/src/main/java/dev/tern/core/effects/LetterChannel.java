@@ -199,7 +199,8 @@ final class LetterChannel {
         letter.arguments(),
         otherwise,
         letter.player(),
-        letter.doubt());
+        letter.doubt(),
+        letter.repeats());
   }
 
   private Numbered takeOldest() {

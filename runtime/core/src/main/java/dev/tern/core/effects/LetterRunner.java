@@ -30,6 +30,7 @@ final class LetterRunner {
    * @param player whose call led to the letter, or empty
    * @param roomBytes how much more the actor may come to have waiting, by this turn's end
    * @param otherwise for a letter to a task, what is sent if that is rejected
+   * @param repeats as in a {@link Send}
    */
   record Turn(
       ActorId from,
@@ -38,9 +39,10 @@ final class LetterRunner {
       byte[] arguments,
       String player,
       long roomBytes,
-      @Nullable Send otherwise) {
+      @Nullable Send otherwise,
+      boolean repeats) {
     Turn(ActorId from, long number, int method, byte[] arguments, String player, long roomBytes) {
-      this(from, number, method, arguments, player, roomBytes, null);
+      this(from, number, method, arguments, player, roomBytes, null, false);
     }
   }
 
@@ -143,7 +145,15 @@ final class LetterRunner {
 
   private Answer start(Turn turn, LiveState live) {
     return post.tasks().haveRoomFor(id, turn.method())
-        ? live.start(new Send(id, turn.method(), turn.arguments(), turn.otherwise(), turn.player()))
+        ? live.start(
+            new Send(
+                id,
+                turn.method(),
+                turn.arguments(),
+                turn.otherwise(),
+                turn.player(),
+                Send.Doubt.NONE,
+                turn.repeats()))
         : TOO_MANY_TASKS;
   }
 

@@ -217,13 +217,20 @@ final class OutgoingLetters {
    * stands in for one that may have been applied.
    */
   void rejected(Send letter, DeadLetter.@Nullable Cause cause) {
+    // A series that keeps failing would fill the actor with dead letters, or the log with lines.
+    if (letter.repeats()
+        && cause != DeadLetter.Cause.RESTORED
+        && (cause == null || dead.hasOneOf(letter.method()))) {
+      return;
+    }
     Send otherwise = letter.otherwise();
     if (otherwise != null && cause != DeadLetter.Cause.RESTORED) {
       shard.host().stats().add(HostStats.Event.LETTER_REPLACED);
       add(otherwise.causedBy(letter.player()));
     } else if (cause != null || letter.doubt() == Send.Doubt.OWED) {
       DeadLetter.Cause why = cause != null ? cause : DeadLetter.Cause.RESTORED;
-      dead.add(new DeadLetter(nextNumber(), shard.host().loop().wallMs(), why, letter));
+      dead.add(
+          new DeadLetter(nextNumber(), shard.host().loop().wallMs(), why, letter.repeating(false)));
     } else {
       shard.host().stats().add(HostStats.Event.LETTER_DROPPED);
       LOG.info(

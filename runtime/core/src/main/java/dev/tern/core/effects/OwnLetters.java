@@ -79,7 +79,7 @@ record OwnLetters(
     int fired = 0;
     for (; fired < FIRINGS_A_TURN && timers.anyDue() && effects.mayFire(fired == 0); fired++) {
       Effect.Timer timer = timers.takeDue();
-      if (fire(timer.letter(), false, 0)) {
+      if (fire(timer.letter(), 0)) {
         shard.host().stats().add(HostStats.Event.TIMER_FIRED);
       } else {
         timers.start(new Effect.Timer(timer.name(), TRY_AGAIN_MS, timer.letter()));
@@ -142,7 +142,7 @@ record OwnLetters(
     if (due.phase() == Reminder.Phase.UNJOINED) {
       return joinAgain(due);
     }
-    boolean fired = fire(due.letter(), due.schedule() != null, mayHaveRunAgoMs(due));
+    boolean fired = fire(due.letter().repeating(due.schedule() != null), mayHaveRunAgoMs(due));
     shard.host().stats().add(HostStats.Event.REMINDER_FIRED, fired ? 1 : 0);
     return fired;
   }
@@ -192,7 +192,7 @@ record OwnLetters(
    * Returns false if the actor's own letter cannot have its turn yet. It must then go back under
    * its name, where it can still be cancelled or replaced.
    */
-  private boolean fire(Send letter, boolean repeats, long agoMs) {
+  private boolean fire(Send letter, long agoMs) {
     if (!letter.to().equals(id)) {
       mailbag.add(letter);
       return true;
@@ -201,11 +201,8 @@ record OwnLetters(
     if (answer == null || answer instanceof Answer.Refused) {
       return false;
     }
-    DeadLetter.Cause cause = LetterRunner.failure(answer);
-    // A tick that keeps failing would fill the actor with dead letters, or the log with lines.
-    boolean isNews = !repeats || (cause != null && !dead.hasOneOf(letter.method()));
-    if (!(answer instanceof Answer.Confirmed) && isNews) {
-      mailbag.rejected(letter, cause);
+    if (!(answer instanceof Answer.Confirmed)) {
+      mailbag.rejected(letter, LetterRunner.failure(answer));
     }
     return true;
   }
@@ -227,7 +224,8 @@ record OwnLetters(
         own.arguments(),
         own.player(),
         roomBytes,
-        own.otherwise());
+        own.otherwise(),
+        own.repeats());
   }
 
   /** The term of a lease says when it ran out, if the restore of its region found it overdue. */

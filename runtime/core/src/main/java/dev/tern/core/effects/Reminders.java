@@ -19,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -183,7 +184,9 @@ final class Reminders {
     }
   }
 
-  void clear() {
+  /** Drops them all. A task that sleeps among them has begun, so someone must take it. */
+  void clear(Consumer<Reminder> takeSleeper) {
+    byTime.stream().filter(ActorTasks::isSleeper).forEach(takeSleeper);
     byName.clear();
     byTime.clear();
     ticks.clear();

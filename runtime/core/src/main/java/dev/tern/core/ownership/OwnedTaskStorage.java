@@ -132,7 +132,7 @@ final class OwnedTaskStorage implements TaskStorage {
   }
 
   @Override
-  public boolean isAsleep(CallId task) {
-    return resident.affairs() instanceof ActorEffects it && it.isAsleep(task);
+  public byte @Nullable [] sleeper(CallId task) {
+    return resident.affairs() instanceof ActorEffects it ? it.sleeper(task) : null;
   }
 }

@@ -259,7 +259,7 @@ public final class Ownership {
   void startTask(CallAttempt attempt, OwnershipRecord home, OwnedActor resident) {
     tasks.call(
         attempt,
-        LiveState.hasEnded(home.state()),
+        LiveState.isDeleted(home.state()),
         () -> new OwnedTaskStorage(shard, home, resident));
   }
 

@@ -25,9 +25,9 @@ public interface TaskStorage {
     return false;
   }
 
-  /** Whether the header keeps this task, which then has no records. */
-  default boolean isAsleep(CallId task) {
-    return false;
+  /** What the header keeps of this task, which then has no records, or null. */
+  default byte @Nullable [] sleeper(CallId task) {
+    return null;
   }
 
   /** Finds a record, which may be unconfirmed. */

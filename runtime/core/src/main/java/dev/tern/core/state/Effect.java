@@ -55,6 +55,7 @@ public sealed interface Effect {
    * A letter with its address filled in, and the letter that takes its place if it is rejected.
    *
    * @param player whose call led to it, as the quarantine names him; empty if none is known
+   * @param repeats whether it is one firing of a reminder that repeats
    */
   record Send(
       ActorId to,
@@ -62,12 +63,14 @@ public sealed interface Effect {
       byte[] arguments,
       @Nullable Send otherwise,
       String player,
-      Doubt doubt)
+      Doubt doubt,
+      boolean repeats)
       implements Effect {
     private static final int OVERHEAD_BYTES = 32;
     private static final int HAS_FALLBACK = 1;
     private static final int HAS_PLAYER = 2;
     private static final int DOUBT_SHIFT = 2;
+    private static final int REPEATS = 16;
 
     /** What a restore has made of a letter of an actor to itself. Ordinals are stored. */
     public enum Doubt {
@@ -88,7 +91,7 @@ public sealed interface Effect {
     }
 
     public Send(ActorId to, int method, byte[] arguments, @Nullable Send otherwise, String player) {
-      this(to, method, arguments, otherwise, player, Doubt.NONE);
+      this(to, method, arguments, otherwise, player, Doubt.NONE, false);
     }
 
     public Send(ActorId to, int method, byte[] arguments, @Nullable Send otherwise) {
@@ -107,20 +110,27 @@ public sealed interface Effect {
           arguments,
           (flags & HAS_FALLBACK) != 0 ? read(in) : null,
           player,
-          Doubt.in(flags));
+          Doubt.in(flags & ~REPEATS),
+          (flags & REPEATS) != 0);
     }
 
     @Override
     public Send causedBy(String player) {
-      return new Send(to, method, arguments, otherwise, player, doubt);
+      return new Send(to, method, arguments, otherwise, player, doubt, repeats);
     }
 
     public Send withArguments(byte[] others) {
-      return new Send(to, method, others, otherwise, player, doubt);
+      return new Send(to, method, others, otherwise, player, doubt, repeats);
     }
 
     public Send with(Doubt next) {
-      return new Send(to, method, arguments, otherwise, player, next);
+      return new Send(to, method, arguments, otherwise, player, next, repeats);
+    }
+
+    public Send repeating(boolean isFiring) {
+      return isFiring == repeats
+          ? this
+          : new Send(to, method, arguments, otherwise, player, doubt, isFiring);
     }
 
     public void write(Output out) {
@@ -129,6 +139,7 @@ public sealed interface Effect {
       out.writeByte(
           (otherwise == null ? 0 : HAS_FALLBACK)
               | (player.isEmpty() ? 0 : HAS_PLAYER)
+              | (repeats ? REPEATS : 0)
               | (doubt.ordinal() << DOUBT_SHIFT));
       if (!player.isEmpty()) {
         out.writeString(player);

@@ -122,7 +122,7 @@ final class RunningTasks {
       return;
     }
     TaskStorage records = storage.get();
-    if (records.isAsleep(call.id())) {
+    if (records.sleeper(call.id()) != null) {
       records.release();
       attempt.answer(UnfinishedTaskAnswers.ASLEEP);
       return;
