@@ -149,7 +149,7 @@ public sealed interface ShardMessage {
   /** Says that the handover of this generation is durable at its destination. */
   record Taken(ActorId actor, long generation) implements AboutActor {}
 
-  /** Tells an heir that a sealed shard never created this actor, and now never will. */
+  /** Tells an heir that a sealed shard does not have this actor, and will never create it. */
   record Unborn(ActorId actor) implements AboutActor {}
 
   /** Named outcomes and pointers for the receiver to keep. */

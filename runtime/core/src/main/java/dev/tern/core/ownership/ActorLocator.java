@@ -38,7 +38,9 @@ final class ActorLocator {
   /** Whether anything has waited for which the actor must be created, if it is nowhere. */
   private boolean needed;
 
-  private boolean journalWaits;
+  /** A leaving region that has left the actor to this one, or 0. */
+  private int leftBy;
+
   private boolean lookUpFailed;
   private long nextPullMs = Long.MIN_VALUE;
   private long directoryOverdueAtMs = Long.MAX_VALUE;
@@ -148,15 +150,13 @@ final class ActorLocator {
     if (home.occupied()) {
       waiting.wake();
     } else if (orphaned() && mayCreate() && !restsOnHintOfClaim()) {
-      home.create(orphaned());
+      create(true);
     } else if (home.region() == 0 && !lookedUp) {
       lookUp();
-    } else if (home.region() == 0 || (dueHere() && id.birthRegion() == 0)) {
+    } else if (home.region() == 0 || (dueHere() && id.birthRegion() == 0 && !shard.sealed())) {
       claim();
     } else if (dueHere() && mayCreate()) {
-      home.create(orphaned());
-    } else if (dueHere() && home.singleInstance() && pullDue()) {
-      leaveToHeir();
+      create(orphaned());
     } else {
       askHeirsOfLosses();
     }
@@ -219,7 +219,7 @@ final class ActorLocator {
         && leadsHereThroughLoss(region)
         && !shard.host().cluster().topology().recovering()
         && mayCreate()) {
-      home.create(true);
+      create(true);
     }
   }
 
@@ -243,8 +243,37 @@ final class ActorLocator {
 
   private boolean leadsHereThroughLoss(int region) {
     Topology topology = shard.host().cluster().topology();
-    return topology.passesLoss(region)
-        && topology.successor(region) == shard.host().cluster().region();
+    return topology.passesLoss(region) && answersFor(topology.successor(region));
+  }
+
+  /** Whether a region is this one, or has left the actor to it. */
+  boolean answersFor(int region) {
+    return region == shard.host().cluster().region() || (region != 0 && region == leftBy);
+  }
+
+  /**
+   * Takes the word of a sealed shard that it does not have the actor. That holds for good, so this
+   * region decides about the actor as it would once the other had left.
+   */
+  void leftBy(int leaver) {
+    leftBy = leaver;
+  }
+
+  /**
+   * The one way by which an actor that is nowhere comes to be. A sealed shard may already count as
+   * empty, so that its heir would create the actor too. It therefore creates none.
+   *
+   * <p>One that is created in a leaver's stead skips a generation, so that the news replaces every
+   * hint that names the leaver. It enters the latest era, because an earlier heir may have created
+   * it too, and been lost.
+   */
+  private void create(boolean orphan) {
+    if (!shard.sealed()) {
+      home.create(
+          orphan || (leftBy != 0 && home.location().region() != shard.host().cluster().region()));
+    } else if (!home.handingOver() && pullDue()) {
+      leaveToHeir();
+    }
   }
 
   /** Through the gate, because only a seal that is durable binds the shard's later owners. */
@@ -266,11 +295,6 @@ final class ActorLocator {
       await(() -> home.call(attempt));
       refuseIfSilent(shard.host().ofLookUps(), attempt);
     }
-  }
-
-  /** Says that this region's own copy has journaled updates, and found no sequencer for them. */
-  void noteWaitingJournal() {
-    journalWaits = true;
   }
 
   /** Whether to ask the owner for the actor now. If so, the wait for the next time has begun. */
@@ -348,7 +372,7 @@ final class ActorLocator {
       boolean due = outlivesHint || (claim.location().equals(home.location()) && dueHere());
       if (claim.binding() && due && mayCreate()) {
         claims.store(claim.position());
-        home.create(mayBeOrphan || orphaned());
+        create(mayBeOrphan || orphaned());
       }
     }
     asking = false;
@@ -356,19 +380,14 @@ final class ActorLocator {
 
   /** Whether, for all that is known, the actor is this region's to create. */
   private boolean dueHere() {
-    return home.region() == shard.host().cluster().region() && home.location().generation() == 1;
+    return answersFor(home.region()) && home.location().generation() == 1;
   }
 
   /**
-   * A sealed shard leaves an unused claim to its heir, which may use it once the region has left.
-   * But the region cannot leave while its own journal waits for that very actor. The same journal
-   * then keeps the shard from counting as empty until the heir has taken the actor. While a restore
-   * is under way nothing can be handed on, and no actor is known to be an orphan.
+   * While a restore is under way nothing can be handed on, and no actor is known to be an orphan.
    */
   private boolean mayCreate() {
-    if ((shard.sealed() || orphaned()) && shard.host().cluster().topology().recovering()) {
-      return false;
-    }
-    return !shard.sealed() || journalWaits;
+    return !shard.host().cluster().topology().recovering()
+        || !(shard.sealed() || leftBy != 0 || orphaned());
   }
 }

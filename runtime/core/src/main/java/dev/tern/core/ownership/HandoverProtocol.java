@@ -80,6 +80,9 @@ final class HandoverProtocol {
     if (home.hasHad(generation)) {
       shard.host().stats().add(HostStats.Event.HANDOVER_REPEATED);
       tell(from, new Taken(home.id(), generation));
+    } else if (home.occupied() && !shard.meta().hasAcceptedLoss()) {
+      // Only a store that went back can hold an actor that has moved on. Both stay as they are.
+      shard.host().stats().add(HostStats.Event.HANDOVER_OF_RESIDENT);
     } else if (welcome && !shard.batchFull()) {
       RegionContact.note(shard, home.id(), RegionContact.Kind.ARRIVED, from);
       home.install(arrival);
@@ -94,16 +97,23 @@ final class HandoverProtocol {
     }
   }
 
-  /**
-   * Creates an actor that a leaving region says it never created. It skips a generation, so that
-   * the news replaces every hint that names the leaver, and enters the latest era, because an
-   * earlier heir may have created it too, and been lost.
-   */
+  /** Finds or creates an actor that a leaving region lacks, and tells that region where it is. */
   void unborn(OwnershipRecord home, int leaver) {
-    if (takesActors() && home.location().generation() == 1) {
-      home.create(true);
+    if (!home.occupied() && takesActors()) {
+      home.search().leftBy(leaver);
+      home.search().createIfHandoverWasLost();
     }
-    tellLocation(home, leaver);
+    locateFor(home, leaver);
+  }
+
+  private void locateFor(OwnershipRecord home, int leaver) {
+    if (!home.occupied()
+        && takesActors()
+        && (home.region() == 0 || home.search().answersFor(home.region()))) {
+      home.search().await(() -> locateFor(home, leaver));
+    } else {
+      tellLocation(home, leaver);
+    }
   }
 
   /** Passes a copy's message to the sequencer, or tells the copy where that is. */
@@ -111,9 +121,8 @@ final class HandoverProtocol {
     if (home.sequencer() instanceof Sequencer sequencer) {
       sequencer.receive(from, message);
     } else if (!home.occupied()) {
-      if (from == cluster.region() && message instanceof ShardMessage.Submit) {
-        home.search().noteWaitingJournal();
-      } else if (from == cluster.region()
+      if (from == cluster.region()
+          && !(message instanceof ShardMessage.Submit)
           && home.region() == 0
           && shard.host().links().cutOff(shard.number())) {
         // That it is not here is all that the copy can hope to hear for now.

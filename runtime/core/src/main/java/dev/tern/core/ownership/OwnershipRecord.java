@@ -256,9 +256,6 @@ public final class OwnershipRecord extends Activation {
       }
       write(StoredState.NO_BYTES, null);
       beforeCalls.run();
-      if (shard.sealed()) {
-        moveTo(shard.heir());
-      }
       found();
     }
   }

@@ -286,6 +286,11 @@ public final class ShardMeta {
     return lossWindow.covers(clock.nowS());
   }
 
+  /** Whether one has ever been accepted, so that the shard may hold an actor that has moved on. */
+  public boolean hasAcceptedLoss() {
+    return lossWindow.losses() > 0;
+  }
+
   /** Whether a loss may have been accepted since then. With it, the clock went back to a save. */
   boolean lostSince(long timeS) {
     return lossWindow.follows(timeS - CLOCK_SAVE_S);

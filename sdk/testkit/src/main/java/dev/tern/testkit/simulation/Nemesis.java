@@ -24,6 +24,7 @@ import java.util.function.Predicate;
 
 /** Deals faults, several at a time, for the length of a storm, and notes when each was in force. */
 final class Nemesis {
+  private static final long RUN_ON_MS = 4000;
   private static final long POLL_MS = 200;
 
   private final World world;
@@ -304,7 +305,13 @@ final class Nemesis {
           region.destroy();
           leaving = false;
         };
-    until(region, left, delete);
+    // Nobody turns its machines off at once, and what they still send must do no harm.
+    Runnable runOn =
+        () -> {
+          long endMs = world.millis() + world.random().nextLong(RUN_ON_MS);
+          until(region, () -> world.millis() >= endMs, delete);
+        };
+    until(region, left, runOn);
   }
 
   /** Notes a change of topology as a disturbance that lasts until it is done. */

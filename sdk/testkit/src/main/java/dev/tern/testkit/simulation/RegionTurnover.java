@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 final class RegionTurnover {
   private static final long POLL_MS = 100;
 
+  /** The longest that a region runs on once it has left. */
+  private static final long RUN_ON_MS = 3000;
+
   private final World world;
   private final SimCluster cluster;
   private final Consumer<SimRegion> onJoin;
@@ -104,12 +107,16 @@ final class RegionTurnover {
       world.after(POLL_MS * World.MS, () -> leave(leaver, heir, rejoins));
       return;
     }
+    successors.put(leaver, List.of(heir));
+    world.after(world.random().nextLong(RUN_ON_MS) * World.MS, () -> delete(leaver, heir, rejoins));
+  }
+
+  private void delete(SimRegion leaver, SimRegion heir, boolean rejoins) {
     world.trace(() -> "FAULT " + leaver.name() + " is deleted");
     if (world.random().nextBoolean()) {
       leaver.nodes().forEach(SimNode::crash);
     }
     leaver.destroyServers();
-    successors.put(leaver, List.of(heir));
     if (rejoins) {
       returning = true;
       long awayMs = (long) Math.pow(10, world.random().nextDouble(1, 3.6));
