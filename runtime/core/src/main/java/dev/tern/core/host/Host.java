@@ -168,7 +168,7 @@ public final class Host implements ShardHost {
         });
     Network.Receiver shards = (from, message) -> door.receive(from, ShardEnvelope.read(message));
     withNeeds.listenPlainly(Protocol.SHARD, shards);
-    network.listen(Protocol.EARLY, new EarlyInbox(loop, shards));
+    network.listen(Protocol.EARLY, new EarlyInbox(loop, shards, standby.gate()::takeBack));
     RecoveryHandler desk =
         new RecoveryHandler(
             context,

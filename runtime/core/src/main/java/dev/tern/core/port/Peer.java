@@ -4,7 +4,7 @@ package dev.tern.core.port;
 public interface Peer {
   /**
    * Queues a message, to leave with the others of this turn. It may be lost, and across a reconnect
-   * also overtaken; protocols must also bear duplicates.
+   * also overtaken. It arrives once at most, which only the refusal of a call may rely on.
    *
    * @return false if it was dropped at once, because the queue is full or the peer is known to be
    *     down

@@ -9,14 +9,20 @@ import java.util.List;
 
 /** The {@link Protocol#EARLY} protocol, which an {@link EarlyInbox} takes in. */
 public sealed interface EarlyMessage extends Message {
-  /** Drawn at random by the sender, for one message of a shard. */
+  /** Names one message of a shard. A sender counts them on from a random number. */
   long ticket();
 
   /**
    * A shard's message, which may be read once each of these groups of its sender's store has been
-   * {@link Stored}. It is sent again with none, once the sender's own gate opens.
+   * {@link Stored}, or once it is {@link Released}.
    */
   record Sent(long ticket, List<Integer> groups, byte[] envelope) implements EarlyMessage {}
+
+  /** From the sender: its own gate has opened. */
+  record Released(long ticket) implements EarlyMessage {}
+
+  /** Back to the sender: the inbox has no room for the message, and will never read it. */
+  record Unread(long ticket, byte[] envelope) implements EarlyMessage {}
 
   /** From the sender's standby: it holds all that the message needs of a group. */
   record Stored(long ticket, int group) implements EarlyMessage {}
@@ -35,6 +41,8 @@ public sealed interface EarlyMessage extends Message {
               .writeList(it.groups(), (group, to) -> to.writeVarLong(group))
               .writeBytes(it.envelope());
       case Stored it -> out.writeByte(1).writeLong(it.ticket()).writeVarLong(it.group());
+      case Released it -> out.writeByte(2).writeLong(it.ticket());
+      case Unread it -> out.writeByte(3).writeLong(it.ticket()).writeBytes(it.envelope());
     }
   }
 
@@ -42,6 +50,8 @@ public sealed interface EarlyMessage extends Message {
     return switch (in.readByte()) {
       case 0 -> new Sent(in.readLong(), in.readList(Input::readVarInt), in.readBytes());
       case 1 -> new Stored(in.readLong(), in.readVarInt());
+      case 2 -> new Released(in.readLong());
+      case 3 -> new Unread(in.readLong(), in.readBytes());
       default -> throw new Malformed("unknown kind of early message");
     };
   }

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StandbyGate {
   /** Longer than it takes to turn to the spare, or else to have the directory excuse both. */
-  private static final int LONGEST_WAIT_MS = 6000;
+  static final int LONGEST_WAIT_MS = 6000;
 
   /** By then the spare should have stepped in. */
   private static final int STALLED_AFTER_MS = 1400;
@@ -40,10 +40,13 @@ public final class StandbyGate {
   /** For so long a build with no marked method bears with holders that are far behind. */
   static final long SLOWNESS_BORNE_MS = 30_000;
 
-  /** Each that leaves early is sent twice, and costs a few messages for each group. */
+  /** Each that leaves early costs a few messages for each group. */
   private static final int MOST_EARLY = 32;
 
   private static final int MOST_EARLY_BYTES = 16 << 10;
+
+  /** For so long none leaves early after a receiver had no room for one. */
+  private static final int EARLY_PAUSE_MS = 1000;
 
   private static final int OVERHEAD_BYTES = 128;
   private static final int POLL_AGAIN_MS = 20;
@@ -88,6 +91,9 @@ public final class StandbyGate {
   private long dropped;
   private boolean sweeping;
   private int early;
+  private long firstTicket;
+  private long tickets;
+  private long earlyAgainAtMs = Long.MIN_VALUE;
 
   public StandbyGate(Loop loop, Store store, Routes routes, ByteBudget held) {
     this.held = held;
@@ -221,27 +227,40 @@ public final class StandbyGate {
       return hold(to, encoded);
     }
     LogVector needs = seen();
-    long ticket = loop.random().nextLong();
-    byte[] envelope = encoded.bytes().toBytes();
-    Runnable again =
-        () -> {
-          early--;
-          to.send(new EarlyMessage.Sent(ticket, List.of(), envelope));
-        };
-    if (!hold(leaving, needs, envelope.length, again, () -> early--)) {
-      return false;
-    }
-    early++;
+    firstTicket = tickets == 0 ? loop.random().nextLong() : firstTicket;
+    long ticket = firstTicket + tickets++;
     List<Integer> groups =
         IntStream.range(0, needs.size())
             .filter(it -> stored.position(it) < needs.position(it))
             .boxed()
             .toList();
     Check.that(!groups.isEmpty(), "a message would pass its receiver's inbox unchecked");
-    to.send(new EarlyMessage.Sent(ticket, groups, envelope));
+    if (held.exceeded()
+        || !to.send(new EarlyMessage.Sent(ticket, groups, encoded.bytes().toBytes()))) {
+      return hold(to, encoded);
+    }
+    Runnable release =
+        () -> {
+          early--;
+          to.send(new EarlyMessage.Released(ticket));
+        };
+    early++;
+    Check.that(hold(leaving, needs, 0, release, () -> early--), "a release found no room");
     groups.forEach(
         it -> shipping.hurry(it, new StoredNotice(needs.term(), needs.position(it), host, ticket)));
     return true;
+  }
+
+  /**
+   * Has a message wait here after all. One of an earlier process is dropped, since this one may not
+   * have seen its cause.
+   */
+  public void takeBack(Peer from, EarlyMessage.Unread it) {
+    if (Long.compareUnsigned(it.ticket() - firstTicket, tickets) < 0) {
+      earlyAgainAtMs = loop.millis() + EARLY_PAUSE_MS;
+      Output bytes = new Output(it.envelope().length).writeRaw(it.envelope());
+      send(from, new Encoded(Protocol.SHARD, false, bytes));
+    }
   }
 
   /** Whether what is seen waits for nothing but entries, and for no holder but the standby. */
@@ -249,6 +268,7 @@ public final class StandbyGate {
     LogVector needs = seen();
     return !isSafe(needs)
         && early < MOST_EARLY
+        && loop.millis() >= earlyAgainAtMs
         && plan.phase() == Standby.Phase.READY
         && plan.successor() == 0
         && needs.term() == stored.term()

@@ -1,17 +1,13 @@
 package dev.tern.testkit.history;
 
-import dev.tern.api.spi.Answer;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
 import java.util.function.Predicate;
 
 /**
  * The record of a finished run.
  *
  * @param heirs for each region that was asked to leave, the region that inherited from it
- * @param twinsSentNanos when the network repeated a message that may carry a call. A repeated
- *     attempt may be applied although its twin was refused.
  * @param grants of the shards that hold multi-instance actors
  */
 public record History(
@@ -19,7 +15,6 @@ public record History(
     List<Disturbance> disturbances,
     List<Unanswered> unanswered,
     Map<String, String> heirs,
-    NavigableSet<Long> twinsSentNanos,
     List<EpochGrant> grants,
     List<StoreRestart> restarts,
     List<LinkStall> stalls,
@@ -32,16 +27,6 @@ public record History(
    * @param evictions whether memory was so short during the faults that actors were evicted
    */
   public record Strains(boolean stops, boolean evictions) {}
-
-  private boolean mayHaveTwin(Operation operation) {
-    Long nextNanos = twinsSentNanos.ceiling(operation.startNanos());
-    return nextNanos != null && nextNanos <= operation.heard().getLast().nanos();
-  }
-
-  /** Whether the operation is known to have left nothing behind. */
-  public boolean cleanlyRefused(Operation operation) {
-    return operation.heard(Answer.Refused.class).isPresent() && !mayHaveTwin(operation);
-  }
 
   /** Whether none of the disturbances that matter was in force at any time in the span. */
   public boolean spared(long fromNanos, long toNanos, Predicate<Disturbance> matters) {

@@ -21,7 +21,7 @@ final class DeclinedIsNeverApplied implements Invariant {
             "%s was applied as version %d",
             operation,
             actor.versionOf(tag));
-        alwaysRefused &= history.cleanlyRefused(operation);
+        alwaysRefused &= operation.heard(Answer.Refused.class).isPresent();
       }
       require(!alwaysRefused, "%s was applied as version %d", update, actor.versionOf(tag));
     }

@@ -146,8 +146,8 @@ final class TentativeViews implements Invariant {
     // A repeat or an inquiry is given the first answer again.
     long sinceNanos =
         switch (viewer.intent()) {
-          case Intent.Append it -> firstChanceNanos(actor.updates().get(it.tag()), history);
-          case Intent.Inquire it -> firstChanceNanos(actor.updates().get(it.tag()), history);
+          case Intent.Append it -> firstChanceNanos(actor.updates().get(it.tag()));
+          case Intent.Inquire it -> firstChanceNanos(actor.updates().get(it.tag()));
           case Intent.Read _ -> viewer.startNanos();
         };
     Set<Long> shown = new HashSet<>(log);
@@ -168,9 +168,9 @@ final class TentativeViews implements Invariant {
   /**
    * A refusal is not remembered, so no answer is older than the first call that was not refused.
    */
-  private static long firstChanceNanos(Update update, History history) {
+  private static long firstChanceNanos(Update update) {
     return update.operations().stream()
-        .filter(it -> !history.cleanlyRefused(it))
+        .filter(it -> it.heard(Answer.Refused.class).isEmpty())
         .findFirst()
         .orElse(update.first())
         .startNanos();

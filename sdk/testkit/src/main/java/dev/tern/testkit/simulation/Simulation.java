@@ -339,7 +339,6 @@ public final class Simulation {
         nemesis.disturbances(),
         recorder.unanswered(),
         nemesis.heirs(),
-        cluster.internet().twinsSentNanos(),
         grants(),
         restarts(),
         cluster.internet().stalls(),

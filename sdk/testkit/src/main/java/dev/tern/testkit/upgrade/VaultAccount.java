@@ -38,7 +38,6 @@ final class VaultAccount {
       earnAsPlayer(client, confirmed);
       return;
     }
-    long startNanos = cluster.world().nanos();
     var request = type.request(key, "earn");
     client
         .caller()
@@ -48,8 +47,7 @@ final class VaultAccount {
               if (answer instanceof Answer.Confirmed it && it.result() instanceof byte[] result) {
                 balances.add(new Input(result).readLong());
                 confirmed.accept(balances.getLast());
-              } else if (answer instanceof Answer.Rejected
-                  || (answer instanceof Answer.Refused && !mayHaveTwin(startNanos))) {
+              } else if (answer instanceof Answer.Rejected || answer instanceof Answer.Refused) {
                 perhapsEarned--;
               }
             });
@@ -74,11 +72,6 @@ final class VaultAccount {
     World world = cluster.world();
     world.after(
         world.random().nextLong(20_000) * World.MS, () -> gateway.caller().call(request, listener));
-  }
-
-  /** A refusal speaks for one attempt, and a message that the network repeated is another. */
-  private boolean mayHaveTwin(long startNanos) {
-    return cluster.internet().twinsSentNanos().ceiling(startNanos) != null;
   }
 
   void spoil(SimClient client, Runnable rejected) {

@@ -27,10 +27,8 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
 import java.util.Queue;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -50,7 +48,6 @@ public final class SimNetwork {
   private final SimLinks links;
   private final Map<Address, Endpoint> endpoints = new HashMap<>();
   private final List<Endpoint> running = new ArrayList<>();
-  private final NavigableSet<Long> twinsSentNanos = new TreeSet<>();
   private final List<LinkStall> stalls = new ArrayList<>();
   private final DuplicatedCalls revivals = new DuplicatedCalls();
   private final Output scratch = new Output(4096);
@@ -61,11 +58,6 @@ public final class SimNetwork {
   public SimNetwork(World world, SimLinks links) {
     this.world = world;
     this.links = links;
-  }
-
-  /** When a message that may carry a call was duplicated. */
-  public NavigableSet<Long> twinsSentNanos() {
-    return twinsSentNanos;
   }
 
   public List<LinkStall> stalls() {
@@ -388,18 +380,15 @@ public final class SimNetwork {
       }
       to.process.at(lastArrivalNanos, () -> deliver(packet));
       if (befalls(mishaps.duplicate(), "network: duplicated")) {
-        if (packet.protocol == Protocol.CALL || packet.protocol == Protocol.SHARD) {
-          twinsSentNanos.add(world.nanos());
-        }
-        if (packet.protocol == Protocol.CALL) {
-          for (CallMessage each : CallMessage.read(new Input(packet.bytes)).unpacked()) {
-            if (each instanceof CallMessage.Call call) {
-              revivals.duplicated(from.address, call);
-            }
-          }
-        }
-        to.process.at(
-            lastArrivalNanos + world.random().nextLong(1000 * World.MS), () -> deliver(packet));
+        long firstNanos = lastArrivalNanos;
+        long laterNanos = world.random().nextLong(1000 * World.MS);
+        revivals.duplicate(
+            from.address,
+            packet.protocol,
+            packet.bytes,
+            () ->
+                to.process.at(
+                    Math.max(firstNanos, world.nanos()) + laterNanos, () -> deliver(packet)));
       }
     }
 

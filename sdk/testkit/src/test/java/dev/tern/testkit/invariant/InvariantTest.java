@@ -22,8 +22,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
-import java.util.TreeSet;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -36,7 +34,6 @@ final class InvariantTest {
   private final List<Operation> operations = new ArrayList<>();
   private final List<Unanswered> unanswered = new ArrayList<>();
   private final List<WatchHistory> vigils = new ArrayList<>();
-  private final NavigableSet<Long> twinsSentNanos = new TreeSet<>();
   private final List<Disturbance> disturbances = new ArrayList<>();
   private final List<EpochGrant> grants = new ArrayList<>();
   private final List<StoreRestart> restarts = new ArrayList<>();
@@ -69,17 +66,6 @@ final class InvariantTest {
   void aRefusedUpdateThatWasApplied() {
     call("east", Intent.Append.plain(3), new ObservedAnswer(0, REFUSED, null));
     assertThat(broken(1L, 2L, 3L)).isEqualTo("DeclinedIsNeverApplied");
-  }
-
-  @Test
-  void aRefusalIsExcusedOnlyByADuplicateSentWhileItsCallWasOpen() {
-    twinsSentNanos.add(nowNanos);
-    call("east", Intent.Append.plain(3), new ObservedAnswer(0, REFUSED, null));
-    twinsSentNanos.add(nowNanos + 1);
-    assertThat(broken(1L, 2L, 3L)).isEqualTo("DeclinedIsNeverApplied");
-
-    twinsSentNanos.add(nowNanos - 1);
-    assertThat(broken(1L, 2L, 3L)).isEqualTo("nothing");
   }
 
   @Test
@@ -362,7 +348,6 @@ final class InvariantTest {
             disturbances,
             unanswered,
             Map.of(),
-            twinsSentNanos,
             grants,
             restarts,
             stalls,

@@ -63,14 +63,16 @@ final class TaskAbroadTest {
         .internet()
         .onSend(
             (from, message) -> {
-              if (message instanceof EarlyMessage.Sent it) {
-                sent.add(from.region() + (it.groups().isEmpty() ? " again" : " early"));
+              if (message instanceof EarlyMessage.Sent) {
+                sent.add(from.region() + " early");
+              } else if (message instanceof EarlyMessage.Released) {
+                sent.add(from.region() + " released");
               }
             });
 
     call(abroad, TASK);
 
-    assertThat(sent).startsWith("home early", "abroad early", "home again");
+    assertThat(sent).startsWith("home early", "abroad early", "home released");
   }
 
   @Test

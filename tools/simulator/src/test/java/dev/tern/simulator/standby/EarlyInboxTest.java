@@ -20,7 +20,10 @@ import dev.tern.testkit.world.SimNetwork;
 import dev.tern.testkit.world.SimProcess;
 import dev.tern.testkit.world.World;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A message waits at its receiver for two groups of its sender's store. */
@@ -33,7 +36,7 @@ class EarlyInboxTest {
   private final SimProcess process = new SimProcess(world, "abroad", "host", SimProcess.Role.NODE);
   private final List<Peer> deliveredFrom = new ArrayList<>();
   private final EarlyInbox inbox =
-      new EarlyInbox(process.newLoop(), (from, _) -> deliveredFrom.add(from));
+      new EarlyInbox(process.newLoop(), (from, _) -> deliveredFrom.add(from), (_, _) -> {});
 
   @Test
   void itIsReadOnceEveryGroupIsStoredAndNotAgain() {
@@ -45,7 +48,7 @@ class EarlyInboxTest {
     stored(0);
     assertThat(deliveredFrom).containsExactly(SENDER);
 
-    send();
+    release();
     assertThat(deliveredFrom).hasSize(1);
   }
 
@@ -60,14 +63,61 @@ class EarlyInboxTest {
   }
 
   @Test
-  void withNoWordOfTheStandbyItIsReadWhenItsSenderSendsItAgain() {
+  void withNoWordOfTheStandbyItIsReadWhenItsSenderReleasesIt() {
     send(0, 1);
     stored(0);
 
-    send();
+    release();
     stored(1);
 
     assertThat(deliveredFrom).containsExactly(SENDER);
+  }
+
+  /** A second reading of a forwarded call could apply it after the first had been refused. */
+  @Test
+  void inAnyOrderAndUnderAnyLoadEachIsReadOrReturnedOnceAtMost() {
+    int returnedInAll = 0;
+    for (int seed = 0; seed < 200; seed++) {
+      SplittableRandom random = new SplittableRandom(seed);
+      int[] ends = new int[random.nextInt(1, 600)];
+      List<Long> returned = new ArrayList<>();
+      Peer sender = it -> returned.add(((EarlyMessage.Unread) it).ticket());
+      EarlyInbox drawn =
+          new EarlyInbox(process.newLoop(), (_, it) -> ends[it.readVarInt()]++, (_, _) -> {});
+      boolean sound = random.nextBoolean();
+      for (EarlyMessage message : drawTraffic(random, ends.length, sound)) {
+        drawn.receive(sender, encoded(message));
+        world.runForMs(!sound && random.nextInt(500) == 0 ? 10_000 : 0);
+      }
+      returned.forEach(ticket -> ends[ticket.intValue()]++);
+      returnedInAll += returned.size();
+
+      assertThat(IntStream.of(ends))
+          .as("seed %d", seed)
+          .allMatch(times -> times == 1 || (times == 0 && !sound));
+    }
+    assertThat(returnedInAll).isPositive();
+  }
+
+  /** On a sound connection no release overtakes its message. */
+  private static List<EarlyMessage> drawTraffic(SplittableRandom random, int count, boolean sound) {
+    List<EarlyMessage> traffic = new ArrayList<>();
+    for (int ticket = 0; ticket < count; ticket++) {
+      byte[] envelope =
+          new Output().writeVarLong(ticket).writeRaw(new byte[random.nextInt(16_000)]).toBytes();
+      int sentAt = random.nextInt(traffic.size() + 1);
+      traffic.add(sentAt, new EarlyMessage.Sent(ticket, List.of(0), envelope));
+      traffic.add(
+          random.nextInt(sound ? sentAt + 1 : 0, traffic.size() + 1),
+          new EarlyMessage.Released(ticket));
+      if (random.nextBoolean()) {
+        traffic.add(random.nextInt(traffic.size() + 1), new EarlyMessage.Stored(ticket, 0));
+      }
+    }
+    if (random.nextBoolean()) {
+      traffic.sort(Comparator.comparing(it -> it instanceof EarlyMessage.Released));
+    }
+    return traffic;
   }
 
   @Test
@@ -102,13 +152,21 @@ class EarlyInboxTest {
     receive(SENDER, new EarlyMessage.Sent(TICKET, List.of(groups), new byte[1]));
   }
 
+  private void release() {
+    receive(SENDER, new EarlyMessage.Released(TICKET));
+  }
+
   private void stored(int group) {
     receive(_ -> false, new EarlyMessage.Stored(TICKET, group));
   }
 
   private void receive(Peer from, EarlyMessage message) {
+    inbox.receive(from, encoded(message));
+  }
+
+  private static Input encoded(EarlyMessage message) {
     Output out = new Output();
     message.write(out);
-    inbox.receive(from, new Input(out.toBytes()));
+    return new Input(out.toBytes());
   }
 }
