@@ -50,6 +50,9 @@ public final class CallAttempt implements Runnable, UpdateOrigin {
   /** The next call of its run, for as long as this one stands for all that follow. */
   private @Nullable CallAttempt follower;
 
+  /** Whose task this call repeats, once that is known. */
+  private @Nullable String firstCaller;
+
   private @Nullable Shard shard;
   private @Nullable Answer staged;
   private CallMeters.@Nullable Probe probe;
@@ -143,11 +146,20 @@ public final class CallAttempt implements Runnable, UpdateOrigin {
 
   /** Whom the call is held against, if its run has to be stopped. */
   public String caller() {
+    if (firstCaller != null) {
+      return firstCaller;
+    }
     // A client's own word on that counts for nothing.
     if (from instanceof CallerPeer client) {
       return client.callerOf(call);
     }
     return call.caller().isEmpty() ? CallerNames.UNNAMED : call.caller();
+  }
+
+  /** Makes this repeat the call with which its task began, whatever it has brought itself. */
+  public void continueTask(byte[] arguments, String caller) {
+    call = call.withArguments(arguments);
+    firstCaller = caller;
   }
 
   @Override

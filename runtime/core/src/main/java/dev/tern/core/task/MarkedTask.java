@@ -38,7 +38,7 @@ final class MarkedTask {
 
   /**
    * Takes note of a run that ended with no outcome. A caller's counts only if it got further, since
-   * a caller may retry at any rate and with other arguments.
+   * a caller may retry at any rate.
    */
   void ended(RunEnding ending, boolean ofShard) {
     if (ending.progressed()) {

@@ -43,6 +43,7 @@ record PackedTask(TaskMark mark, Map<CallId, StoredOutcome> records) {
             TaskStep.ofOutcomes(List.of(), now),
             Vintage.QUICK_ARRAYS,
             letter.withArguments(StoredState.NO_BYTES),
+            null,
             null);
     CallId id = CallId.namedOrRandom(null, shard.host().loop().random());
     Function<Answer, StoredOutcome> lasting =

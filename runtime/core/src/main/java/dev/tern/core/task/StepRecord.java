@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param origin only in the first step
  * @param letter only in the first step of a task that a letter started, and without its arguments
+ * @param start only in the first step of a task that a caller started, from disk format 9 on
  * @param floor only if the task numbers its updates
  */
 record StepRecord(
@@ -22,6 +23,7 @@ record StepRecord(
     TaskStep step,
     Vintage vintage,
     @Nullable Send letter,
+    @Nullable TaskStart start,
     @Nullable Long floor) {
   /** These stand where a step's record has its index. */
   static final int OUTCOME = -1;
@@ -36,6 +38,11 @@ record StepRecord(
 
   /** Added to that, for the first step of a task that a letter started. The letter follows. */
   private static final int HAS_LETTER = 0x10;
+
+  /** Added to the first step of a task that a caller started. Its {@link TaskStart} follows. */
+  private static final int HAS_START = 0x08;
+
+  private static final int VINTAGE = 0x07;
 
   /** What the first run drew or read, and every later run takes over. */
   record Origin(long seed, long wallMs, int birthRegion) {
@@ -78,9 +85,10 @@ record StepRecord(
     } else if ((marked & ONLY_OUTCOMES) != 0) {
       step = TaskStep.ofOutcomes(step.heard(), step.sent());
     }
-    Vintage vintage = Vintage.ALL[marked & ~(HAS_DIGEST | ONLY_OUTCOMES | HAS_LETTER)];
+    TaskStart start = (marked & HAS_START) != 0 ? TaskStart.read(in) : null;
+    Vintage vintage = Vintage.ALL[marked & VINTAGE];
     return new StepRecord(
-        origin, step, vintage, letter, in.remaining() > 0 ? in.readVarLong() : null);
+        origin, step, vintage, letter, start, in.remaining() > 0 ? in.readVarLong() : null);
   }
 
   Answer toAnswer(Shard shard) {
@@ -90,12 +98,16 @@ record StepRecord(
     }
     step.write(out, shard.host().wallClocks().now());
     int kind = step.digest() != null ? HAS_DIGEST : step.onlyOutcomes() ? ONLY_OUTCOMES : 0;
-    out.writeByte(vintage.ordinal() | kind | (letter == null ? 0 : HAS_LETTER));
+    int extras = (letter == null ? 0 : HAS_LETTER) | (start == null ? 0 : HAS_START);
+    out.writeByte(vintage.ordinal() | kind | extras);
     if (letter != null) {
       letter.write(out);
     }
     if (step.digest() instanceof CallsDigest digest) {
       digest.write(out);
+    }
+    if (start != null) {
+      start.write(out);
     }
     if (floor != null) {
       out.writeVarLong(floor);

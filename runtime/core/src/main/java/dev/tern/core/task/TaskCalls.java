@@ -49,7 +49,7 @@ final class TaskCalls {
   private final CallMessage.Call call;
 
   /** The task's calls are held against whoever called the task. */
-  private final String callerName;
+  private final CallAttempt attempt;
 
   private final Consumer<TaskCall> onCall;
   private final TaskFailures failures;
@@ -93,7 +93,7 @@ final class TaskCalls {
     this.application = attempt.method().type().getClass().getClassLoader();
     this.log = log;
     this.call = attempt.call();
-    this.callerName = attempt.caller();
+    this.attempt = attempt;
     this.isShared = attempt.method().type().instances() == Instances.MULTI;
     this.onCall = onCall;
     // A run whose updates would have other ids must not go on from this one's log.
@@ -218,7 +218,7 @@ final class TaskCalls {
 
   void call(Request asked, long limitMs, Consumer<Answer> listener) {
     Request request =
-        asked.withTrace(call.trace()).withCaller(callerName).withBornMs(log.runDateMs());
+        asked.withTrace(call.trace()).withCaller(attempt.caller()).withBornMs(log.runDateMs());
     ActorId callee = ActorId.of(request.method().type().id(), request.key());
     Consumer<Answer> watched =
         answer -> {
@@ -385,7 +385,7 @@ final class TaskCalls {
             it.ifVersion(),
             false,
             it.arguments())
-        .withCaller(callerName)
+        .withCaller(attempt.caller())
         .withResultMark(it.method().resultMark())
         .withBornMs(it.bornMs());
   }

@@ -45,8 +45,7 @@ final class TaskLog {
   private final TaskStorage storage;
   private final TaskMarks marks;
   private final TaskName name;
-  private final CallMessage.Call call;
-  private final String caller;
+  private final CallAttempt attempt;
   private final TaskOutcomeLocation outcomePlace;
   private final List<TaskStep> earlier = new ArrayList<>(0);
 
@@ -58,6 +57,12 @@ final class TaskLog {
 
   /** The run's calls bear the date of its start, which no pause of its host can make young. */
   private final long runDateMs;
+
+  /** Once the log is read, it has the arguments that the task began with. */
+  private CallMessage.Call call;
+
+  /** As the first step has it. */
+  private @Nullable TaskStart start;
 
   private Origin origin;
   private int length;
@@ -88,7 +93,7 @@ final class TaskLog {
   TaskLog(Shard shard, TaskStorage storage, TaskMarks marks, TaskName name, CallAttempt attempt) {
     this.marks = marks;
     this.name = name;
-    this.caller = attempt.caller();
+    this.attempt = attempt;
     this.shard = shard;
     this.storage = storage;
     this.call = attempt.call();
@@ -217,7 +222,12 @@ final class TaskLog {
     int index = amending && step.isAmendment() ? length - 1 : length;
     StepRecord record =
         new StepRecord(
-            index == 0 ? origin : null, step, vintage, null, numbersUpdates() ? floor : null);
+            index == 0 ? origin : null,
+            step,
+            vintage,
+            null,
+            index == 0 ? TaskStart.of(newMark()) : null,
+            numbersUpdates() ? floor : null);
     // A task that awaits this one may come back at any time, and must find that it has begun.
     Term term = index == 0 && call.id().awaited() ? Term.AWAITED : Term.LASTING;
     if (!takesWrites()) {
@@ -245,7 +255,7 @@ final class TaskLog {
       return false;
     }
     unmark();
-    if (length > 0 && hasLargeArguments()) {
+    if (length > 0 && (hasLargeArguments() || (start == null && !earlier.isEmpty()))) {
       storage.delete(recordId(call.id(), 0, ARGUMENTS));
     }
     for (int index = 0; index < length; index++) {
@@ -394,7 +404,11 @@ final class TaskLog {
         stepId(length),
         memory -> {
           if (memory == null) {
-            then.accept(length == 0 ? objectionToFirstRun() : null);
+            if (length == 0) {
+              then.accept(objectionToFirstRun());
+            } else {
+              loadStart(then);
+            }
             return;
           }
           boolean outlived =
@@ -420,6 +434,7 @@ final class TaskLog {
             TaskStep step = record.step();
             vintage = record.vintage();
             letter = record.letter() != null ? record.letter() : letter;
+            start = record.start() != null ? record.start() : start;
             floor = Objects.requireNonNullElse(record.floor(), call.floor());
             earlier.add(step);
             outlivedRestore = outlived ? length : outlivedRestore;
@@ -434,6 +449,27 @@ final class TaskLog {
             then.accept(found);
           }
         });
+  }
+
+  private void loadStart(Consumer<@Nullable Answer> then) {
+    Consumer<Boolean> found =
+        isKept -> {
+          call = attempt.call();
+          if (isKept && hasArgumentsOnlyInMark() && takesWrites()) {
+            keepArguments();
+          }
+          then.accept(isKept ? null : UnfinishedTaskAnswers.LOG_GONE);
+        };
+    if (noCaller) {
+      found.accept(true);
+    } else {
+      new StartFinder(shard, storage, marks, name).restore(start, attempt, found);
+    }
+  }
+
+  /** So it was up to disk format 8. The mark goes if the task is dropped, and the log does not. */
+  private boolean hasArgumentsOnlyInMark() {
+    return start == null && letter == null && !hasLargeArguments() && marks.get(name) != null;
   }
 
   /** Such a task shares the doubt of the one that called it, whoever retries it under its key. */
@@ -494,16 +530,20 @@ final class TaskLog {
 
   private void putMark() {
     if (hasLargeArguments()) {
-      Answer arguments = new Answer.Confirmed(0, call.arguments());
-      keep(recordId(call.id(), 0, ARGUMENTS), arguments, Term.LASTING);
+      keepArguments();
     }
     marks.put(newMark());
+  }
+
+  private void keepArguments() {
+    CallId id = recordId(call.id(), 0, ARGUMENTS);
+    records.put(id, keep(id, new Answer.Confirmed(0, call.arguments()), Term.LASTING));
   }
 
   private TaskMark newMark() {
     byte[] inMark = hasLargeArguments() ? null : call.arguments();
     return new TaskMark(
-        name, call.method(), call.floor(), caller, bornMs(), origin.wallMs(), inMark, 0);
+        name, call.method(), call.floor(), attempt.caller(), bornMs(), origin.wallMs(), inMark, 0);
   }
 
   private boolean hasLargeArguments() {

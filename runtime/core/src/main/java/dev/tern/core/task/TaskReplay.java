@@ -168,10 +168,7 @@ final class TaskReplay {
       closer.cannotGoOn(HostStats.Event.TASK_DIVERGED, UnfinishedTaskAnswers.DIVERGED);
       return;
     }
-    // A caller's run proves nothing, since it may have other arguments.
-    if (log.hasNoCaller()) {
-      log.failures().tried(false);
-    }
+    log.failures().tried(false);
     closer.answer(UnfinishedTaskAnswers.INTERRUPTED);
   }
 

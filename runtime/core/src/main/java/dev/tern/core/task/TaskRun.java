@@ -179,6 +179,7 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run, TimeLimits.Run {
       closer.answer(log.earlier().isEmpty() ? banned : QUARANTINED);
       return;
     }
+    memory.hasArguments(first.call().arguments().length);
     code.expect(log.earlier());
     try {
       Input arguments = new Input(first.call().arguments());

@@ -12,7 +12,7 @@ final class TaskRunCharge {
 
   private final BudgetShare ofShard;
   private final long mostBytes;
-  private final long baseBytes;
+  private long baseBytes;
   private long takenBytes;
   private boolean ended;
 
@@ -20,7 +20,11 @@ final class TaskRunCharge {
   TaskRunCharge(BudgetShare ofShard, long mostBytes, int argumentBytes) {
     this.ofShard = ofShard;
     this.mostBytes = mostBytes;
-    this.baseBytes = RUN_BYTES + (long) TIMES_ARGUMENTS_ARE_HELD * argumentBytes;
+    hasArguments(argumentBytes);
+  }
+
+  void hasArguments(int bytes) {
+    baseBytes = RUN_BYTES + (long) TIMES_ARGUMENTS_ARE_HELD * bytes;
     hasOpen(0);
   }
 

@@ -35,8 +35,8 @@ final class UnfinishedTaskAnswers {
       new Answer.InDoubt("the task could not go on at this host; retry with the same id");
   static final Answer.InDoubt DIVERGED =
       new Answer.InDoubt(
-          "the task is part done, and this retry would not make the same calls; give it the same"
-              + " arguments, and have it take time and chance only from its context");
+          "the task is part done, and this retry would not make the same calls; deploy a build"
+              + " that does, and have it take time and chance only from its context");
   static final Answer.InDoubt STRANDED =
       new Answer.InDoubt(
           "the task is part done, and cannot safely repeat an update that it sent through a"

@@ -8,6 +8,7 @@ import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Output;
 import dev.tern.api.spi.Request;
+import dev.tern.api.spi.codec.Codecs;
 import java.io.IOException;
 import java.net.URL;
 import java.net.URLClassLoader;
@@ -42,6 +43,14 @@ final class CompiledActors {
         type.methods().stream().filter(it -> it.name().equals(method)).findFirst().orElseThrow();
     return new Request(
         named, key, arguments.toBytes(), View.TENTATIVE, null, Request.ANY_VERSION, false);
+  }
+
+  static Output texts(String... arguments) {
+    Output out = new Output();
+    for (String it : arguments) {
+      Codecs.STRING.write(it, out, 0);
+    }
+    return out;
   }
 
   private static ActorType<?> compile(String name, String source) {

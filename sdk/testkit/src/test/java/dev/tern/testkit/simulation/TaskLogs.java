@@ -21,6 +21,7 @@ import java.util.stream.IntStream;
 /** Reads what tasks have stored, and rewrites a log in the store of a region that is down. */
 final class TaskLogs {
   private static final int HAS_DIGEST = 0x40;
+  private static final int OF_FORMAT_9 = 0x88;
 
   private TaskLogs() {}
 
@@ -104,7 +105,7 @@ final class TaskLogs {
       return stored;
     }
     byte[] old = Arrays.copyOf(stored, step.position() + 1);
-    old[step.position()] ^= HAS_DIGEST;
+    old[step.position()] &= ~(HAS_DIGEST | OF_FORMAT_9);
     return old;
   }
 
