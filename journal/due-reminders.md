@@ -10,7 +10,7 @@ A quicker sweep only narrows that. A failover or a slow store opens it again.
 The actor's header has its reminders, so whatever loads it can see that one is due. The test is the alarm's time and not the reminder's, because one that could not run, as under a ban, has put its alarm off and must hold up nobody.
 
 **A single-instance actor** fires them just before it runs its queued calls, in the same batch. It does not wait for the loop's slice for reminders, which a mass reset uses up.
-If they are too many for a turn, the calls wait, and run at the end of that pass without looking again. Otherwise a chain of reminders with no delay would starve them. Letters wait likewise.
+If they are too many for a turn, the calls wait, and run at the end of that pass without looking again. Otherwise a chain of reminders with no delay would starve them. [One gate](turn-gate.md) now does this for every kind of turn.
 
 **A sequencer** can fire only when its running state is the saved one. So it holds back a batch, and saves without the usual pause.
 

@@ -43,7 +43,8 @@ public sealed interface Recurrence {
 
   /**
    * The same times, but each actor is woken at a moment of its own within so long after them. It
-   * still runs before any call or letter that comes sooner.
+   * still runs before any call or letter that comes sooner. At a multi-instance actor it is on time
+   * instead.
    */
   default Recurrence spreadOver(Duration time) {
     if (time.isNegative() || time.compareTo(Deferred.FOR_EVER) >= 0) {

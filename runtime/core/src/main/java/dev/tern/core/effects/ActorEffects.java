@@ -70,6 +70,9 @@ public final class ActorEffects {
     void remember(CallMessage.Call call, Answer outcome);
   }
 
+  /** What {@link #admit} gives in place of a time. */
+  public static final long WAIT = Long.MIN_VALUE;
+
   /** From here on, callers' updates that would add more are refused. */
   public static final int ROOM_BYTES = 1 << 20;
 
@@ -95,6 +98,7 @@ public final class ActorEffects {
   private final OwnLetters own;
   private final PresenceLeases leases;
   private final ActorPresence presence;
+  private final TurnGate gate;
 
   /** Whether this build has the type. If not, only its trades go on, which lock others. */
   private final boolean isHosted;
@@ -106,8 +110,6 @@ public final class ActorEffects {
 
   private long beganNanos;
   private boolean wanted;
-  private boolean rung;
-  private long rungAtMs;
   private boolean retired;
 
   public ActorEffects(
@@ -119,11 +121,12 @@ public final class ActorEffects {
     this.dead = new DeadLetters(post, id);
     this.mailbag = new OutgoingLetters(post, id, activation, seat, dead, this::want);
     this.letterbox = new IncomingLetters(shard, type);
-    this.turns = new LetterRunner(post, id, seat);
     this.room =
         new TimerRoom(shard.host().budgets().ticking(), activation, isHosted ? type : null, seat);
     this.waiting = new WaitingRoom(shard.host(), activation, room::weigh, mailbag::triedAll);
     this.agenda = new Reminders(post, type, id, room, this::remindersAreDue);
+    this.gate = new TurnGate(shard, activation, agenda, this::want);
+    this.turns = new LetterRunner(post, id, seat, gate);
     this.expiry = new ActorExpiry(shard, type, id, agenda);
     this.timers = new ActorTimers(shard, activation, this::want);
     this.leases = new PresenceLeases(post, type, id, agenda);
@@ -132,7 +135,7 @@ public final class ActorEffects {
         new OwnLetters(
             shard, id, seat, this, agenda, leases, expiry, mailbag, letterbox, dead, tasks, turns);
     this.presence = new ActorPresence(shard, id, seat, agenda, leases, own);
-    this.newTrades = () -> new ActorTrades(post, type, activation, seat, this);
+    this.newTrades = () -> new ActorTrades(post, type, activation, seat, this, gate);
   }
 
   public void readHeader(Input in, boolean hasTrades) {
@@ -285,12 +288,13 @@ public final class ActorEffects {
 
   /** See {@link StoredLeases}. */
   public byte[] leases() {
-    return StoredLeases.among(agenda.all());
+    return StoredLeases.among(activation.id(), agenda.all(), shard.host().regionClock().nowMs());
   }
 
-  /** For an actor that is given an earlier state, which had these leases. Save its header next. */
+  /** For an actor that is given an earlier state, with its {@link StoredLeases}. Save it next. */
   public void restored(List<Reminder> earlier) {
-    leases.goBackTo(earlier);
+    earlier.stream().filter(it -> !PresenceLeases.isLease(it)).forEach(agenda::add);
+    leases.goBackTo(earlier.stream().filter(PresenceLeases::isLease).toList());
   }
 
   /** Says that the shard's new owner has found the actor's mark. */
@@ -303,6 +307,13 @@ public final class ActorEffects {
     }
   }
 
+  /** Says that the actor has been read from the store. */
+  public void loaded() {
+    if (isHosted && agenda.lacksAlarm()) {
+      remindersAreDue();
+    }
+  }
+
   /** Sees to it that a lease of presence which has lost its holders is given a time. */
   public void reviewLeases() {
     if (agenda.hasHeldLeases()) {
@@ -311,7 +322,7 @@ public final class ActorEffects {
   }
 
   public boolean hasRemindersToFire() {
-    return rung && !isHeld() && pauseMs() == 0;
+    return gate.hasRung() && !isHeld() && pauseMs() == 0;
   }
 
   /** Whether a tick or a timer keeps the actor awake, so that each update must weigh it anew. */
@@ -336,7 +347,7 @@ public final class ActorEffects {
   public boolean shouldWaitAtRest() {
     return onlyWaits()
         && !wanted
-        && (!rung || isHeld())
+        && (!gate.hasRung() || isHeld())
         && (trades == null || trades.areSaved())
         && waiting.isWantedBack();
   }
@@ -369,58 +380,52 @@ public final class ActorEffects {
   }
 
   private void remindersAreDue() {
-    rung = true;
-    rungAtMs = wallMs();
-    want();
+    gate.ring();
   }
 
-  /** Whether a reminder must run before any call does. Its alarm may be far behind others. */
-  public boolean hasOverdueReminders() {
-    return isHosted && !retired && agenda.overdueSinceMs(true) != Reminders.NONE_OVERDUE;
+  /** Whether a reminder must run before a turn at this time. Its alarm may be far behind others. */
+  public boolean owesReminders(long nowMs) {
+    return isHosted && !retired && gate.wouldHold(nowMs);
   }
 
   /**
-   * Runs and saves those reminders. The running state must be the saved one.
-   *
-   * @return false if some are left for a later turn
+   * Runs and saves the reminders that are due, and returns the time of the turns that may follow at
+   * once. After {@link #WAIT} the seat is asked for attention again. The running state must be the
+   * saved one. See {@link TurnGate}.
    */
-  public boolean runOverdueReminders() {
-    if (!hasOverdueReminders() || pauseMs() > 0 || seat.live().unwritable() != null) {
-      return true;
+  public long admit() {
+    if (!isHosted || retired) {
+      return shard.host().regionClock().nowMs();
     }
-    beganNanos = shard.host().loop().nanos();
-    ringIfOverdue();
-    rung = own.fireReminders(rungAtMs);
-    wanted |= rung;
-    save();
-    pursue();
-    shard.host().slowCalls().spend(beganNanos);
-    return !rung;
+    gate.approach(true);
+    if (gate.mustFire()) {
+      beganNanos = shard.host().loop().nanos();
+      boolean mayRun = pauseMs() == 0 && seat.live().unwritable() == null;
+      if (seat.decodingStopped() || pauseMs() > 0) {
+        want();
+        return WAIT;
+      }
+      gate.fire(own, mayRun);
+      save();
+      pursue();
+      shard.host().slowCalls().spend(beganNanos);
+    }
+    return gate.isOpen() ? gate.turnMs() : WAIT;
   }
 
-  /**
-   * For a sequencer: whether a reminder has yet to run that was due when a batch's last update was
-   * made. If so, it gets the next turn. Ticks do not count, or a busy actor would be saved for
-   * each.
-   */
+  /** See {@link TurnGate#keepsBack}. */
+  public boolean keepsBack(CallAttempt attempt) {
+    return gate.keepsBack(attempt);
+  }
+
+  /** Ends the seat's attention, and returns the attempts that were kept back and may now go on. */
+  public List<CallAttempt> endAttention() {
+    return gate.close(gate.isFiring() && pauseMs() > 0);
+  }
+
+  /** See {@link TurnGate#holdsUp}. */
   public boolean holdsUp(RecordedUpdates batch) {
-    long dueMs = isHosted && !retired ? agenda.overdueSinceMs(false) : Reminders.NONE_OVERDUE;
-    if (dueMs == Reminders.NONE_OVERDUE) {
-      return false;
-    }
-    boolean[] anyLater = {false};
-    batch.forEach((update, _) -> anyLater[0] |= update.wallMs() >= dueMs);
-    if (anyLater[0] && !rung) {
-      remindersAreDue();
-    }
-    return anyLater[0];
-  }
-
-  private void ringIfOverdue() {
-    if (!rung && hasOverdueReminders()) {
-      rung = true;
-      rungAtMs = wallMs();
-    }
+    return isHosted && !retired && gate.holdsUp(batch);
   }
 
   /**
@@ -498,7 +503,8 @@ public final class ActorEffects {
 
   /** Gives such an actor its parts of the trades that it has missed, in order, and saves it. */
   public void redo(List<TradeRecord> missed) {
-    trades().redo(missed, mailbag);
+    trades().redo(missed, mailbag, pastMs -> gate.repeatAt(pastMs, own));
+    agenda.resetAlarm(1);
     save();
     pursue();
   }
@@ -513,6 +519,7 @@ public final class ActorEffects {
     tasks.giveTurns();
     retired = true;
     var moving = new Answer.Refused(Answer.Cause.TIMED_OUT, "the actor is moving; try again");
+    gate.close(true).forEach(it -> it.answer(moving));
     letterbox.refuseAll(moving);
     presence.refuseAll(moving);
     leases.pack();
@@ -536,7 +543,8 @@ public final class ActorEffects {
     }
     wanted = false;
     EffectTimeSlice time = shard.host().effectsTime();
-    if (shard.backlog() != null || time.spent() || shard.host().slowCalls().turnIsSpent()) {
+    boolean outOfTime = time.spent() || shard.host().slowCalls().turnIsSpent();
+    if (shard.backlog() != null || (outOfTime && !gate.hasKeptWaiting())) {
       shard.afterCommit(activation.pinned(this::want));
       return;
     }
@@ -547,7 +555,7 @@ public final class ActorEffects {
     if (isHosted && !isHeld()) {
       runDue();
     }
-    if (trades != null) {
+    if (trades != null && !gate.isFiring()) {
       trades.advance(() -> mayFire(false));
       pursue();
     }
@@ -556,8 +564,9 @@ public final class ActorEffects {
   }
 
   private void runDue() {
-    ringIfOverdue();
-    boolean due = rung || timers.anyDue() || !letterbox.isEmpty() || !presence.isEmpty();
+    boolean turnsWait = timers.anyDue() || !letterbox.isEmpty() || !presence.isEmpty();
+    gate.approach(turnsWait || (trades != null && trades.hasPartsToRun()));
+    boolean due = turnsWait || gate.hasRung();
     Answer.Refused unwritable = due && pauseMs() == 0 ? seat.live().unwritable() : null;
     if (due && (seat.decodingStopped() || pauseMs() > 0)) {
       letterbox.refuseAll(StopCause.REFUSAL);
@@ -565,7 +574,7 @@ public final class ActorEffects {
       return;
     }
     boolean unsaved = tasks.giveTurns();
-    unsaved |= mailbag.takeReplies() || rung;
+    unsaved |= mailbag.takeReplies();
     unsaved |= leases.review();
     dead.listHeld(agenda);
     unsaved |= dead.obeyOrders(mailbag::add);
@@ -574,15 +583,25 @@ public final class ActorEffects {
       presence.refuseAll(unwritable);
       timers.clear();
     }
-    if (rung && unwritable != null) {
-      own.putOffReminders();
-      rung = false;
-    } else if (rung) {
-      rung = own.fireReminders(rungAtMs);
+    if (gate.mustFire()) {
+      gate.fire(own, unwritable == null);
+      unsaved = true;
     }
-    unsaved |= own.fireTimers(timers);
+    unsaved |= gate.isOpen() && runTurns();
+    if (unsaved) {
+      save();
+      pursue();
+    }
+    if (timers.anyDue() || !presence.isEmpty()) {
+      shard.afterCommit(activation.pinned(this::want));
+    }
+  }
+
+  /** Returns whether the actor must be saved. */
+  private boolean runTurns() {
+    boolean unsaved = own.fireTimers(timers);
     unsaved |= presence.admit();
-    if (!rung && !letterbox.isEmpty()) {
+    if (!letterbox.isEmpty()) {
       if (letterbox.open(turns, seat.location().era(), this::roomBytesFor)) {
         take(mailbag.setLettersAside(seat.live().takeEffects(), 0), seat.live());
       } else if (seat.live().hasEffects() && seat.live().version() == seat.savedVersion()) {
@@ -591,13 +610,7 @@ public final class ActorEffects {
       }
       unsaved = true;
     }
-    if (unsaved) {
-      save();
-      pursue();
-    }
-    if (rung || timers.anyDue() || !presence.isEmpty()) {
-      shard.afterCommit(activation.pinned(this::want));
-    }
+    return unsaved;
   }
 
   /** The first of its kind is never put off for lack of time, so that no kind starves another. */
@@ -632,9 +645,5 @@ public final class ActorEffects {
 
   void save() {
     seat.saveAside(isHosted ? Objects.requireNonNull(seat.live().encode()) : seat.savedState());
-  }
-
-  private long wallMs() {
-    return shard.host().regionClock().nowMs();
   }
 }

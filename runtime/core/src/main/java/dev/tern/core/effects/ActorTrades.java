@@ -35,6 +35,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -68,6 +69,7 @@ final class ActorTrades implements TradingActor {
   private final Activation activation;
   private final ActorEffects.Seat seat;
   private final ActorEffects effects;
+  private final TurnGate gate;
   private final TradeParticipant participant = new TradeParticipant(this);
   private final TradeCoordinator coordinator = new TradeCoordinator(this, participant);
   private boolean unsaved;
@@ -80,7 +82,9 @@ final class ActorTrades implements TradingActor {
       ActorType<?> type,
       Activation activation,
       ActorEffects.Seat seat,
-      ActorEffects effects) {
+      ActorEffects effects,
+      TurnGate gate) {
+    this.gate = gate;
     this.post = post;
     this.shard = post.shard();
     this.type = type;
@@ -170,6 +174,10 @@ final class ActorTrades implements TradingActor {
     }
   }
 
+  boolean hasPartsToRun() {
+    return coordinator.hasUndecided() || participant.isAwaited();
+  }
+
   /** The first half of a turn. The calls that waited for a hold go before the next one. */
   void settle() {
     if (participant.settle()) {
@@ -223,7 +231,7 @@ final class ActorTrades implements TradingActor {
 
   @Override
   public Answer rehearse(TradeMessage.Prepare prepare) {
-    Answer answer = run(prepare.part(), prepare.coordinator(), prepare.round(), prepare.player());
+    Answer answer = run(prepare.part(), prepare.coordinator(), prepare.player());
     if (!(answer instanceof Answer.Confirmed)) {
       return answer;
     }
@@ -260,8 +268,9 @@ final class ActorTrades implements TradingActor {
    * Gives an actor that has gone back in time its parts of later trades. Save it next.
    *
    * @param mailbag keeps each part that fails now, and each letter that one may have sent before
+   * @param remindersBy runs what had to run before a turn at a time
    */
-  void redo(List<TradeRecord> missed, OutgoingLetters mailbag) {
+  void redo(List<TradeRecord> missed, OutgoingLetters mailbag, LongConsumer remindersBy) {
     long beganNanos = shard.host().loop().nanos();
     for (TradeRecord trade : missed) {
       TradeRecord.Share own = trade.shareOf(id());
@@ -269,7 +278,8 @@ final class ActorTrades implements TradingActor {
       if (participant.releaseFor(trade) instanceof byte[] held) {
         change(held, asked -> mailbag.setLettersAside(asked, agoMs));
       } else if (own.canRunAgain()) {
-        if (shard.host().loop().nanos() - beganNanos < LONGEST_REDO_NANOS && runAgain(trade)) {
+        boolean hasTime = shard.host().loop().nanos() - beganNanos < LONGEST_REDO_NANOS;
+        if (hasTime && runAgain(trade, remindersBy)) {
           effects.take(mailbag.setLettersAside(seat.live().takeEffects(), agoMs), seat.live());
         } else {
           mailbag.rejected(
@@ -284,21 +294,21 @@ final class ActorTrades implements TradingActor {
     }
   }
 
-  private boolean runAgain(TradeRecord trade) {
+  private boolean runAgain(TradeRecord trade, LongConsumer remindersBy) {
+    // A trade of disk format 6 has no time, and is older than any deferred reminder.
+    remindersBy.accept(trade.beganMs());
     TradePart part = trade.shareOf(id()).part();
-    return run(part, trade.shares().getFirst().actor(), trade.round(), "")
-        instanceof Answer.Confirmed;
+    return run(part, trade.shares().getFirst().actor(), "") instanceof Answer.Confirmed;
   }
 
-  private Answer run(TradePart part, ActorId first, long round, String player) {
+  private Answer run(TradePart part, ActorId first, String player) {
     if (objectionTo(part.method()) instanceof Answer objection) {
       return objection;
     }
     long roomBytes = ActorEffects.ROOM_BYTES - effects.weightBytes();
-    return new LetterRunner(post, id(), seat)
+    return new LetterRunner(post, id(), seat, gate)
         .runForCaller(
-            new LetterRunner.Turn(
-                first, round >>> 2, part.method(), part.arguments(), player, roomBytes));
+            new LetterRunner.Turn(first, 0, part.method(), part.arguments(), player, roomBytes));
   }
 
   private void keep(TradeRecord trade) {
@@ -367,7 +377,7 @@ final class ActorTrades implements TradingActor {
         || (type.method(method) == null && !type.hasDropped(method))) {
       return OTHER_BUILD;
     }
-    if (shard.stoppedRuns().pauseMs(id(), false) > 0) {
+    if (shard.stoppedRuns().pauseMs(id(), false) > 0 || !gate.isOpen()) {
       return StopCause.REFUSAL;
     }
     Answer unwritable = seat.live().unwritable();

@@ -4,7 +4,10 @@ import dev.tern.api.Recurrence;
 import dev.tern.core.ActorId;
 import dev.tern.core.state.Effect.Reminder;
 
-/** When one actor is woken for a reminder that is {@linkplain Recurrence.Deferred deferred}. */
+/**
+ * When one actor is woken for a reminder that is {@linkplain Recurrence.Deferred deferred}. Nothing
+ * is deferred at a multi-instance actor, whose copies answer without asking whether any is due.
+ */
 record Deferral(ActorId actor, boolean isShared) {
   static final long NEVER = Long.MAX_VALUE;
 
@@ -12,14 +15,18 @@ record Deferral(ActorId actor, boolean isShared) {
 
   /** Whole seconds later, so that the alarms of a crowd still come as crowds, and give way. */
   long alarmMsOf(Reminder it, long onTimeMs) {
-    if (!(it.schedule() instanceof Recurrence.Deferred deferred)) {
+    if (!(it.schedule() instanceof Recurrence.Deferred deferred) || isShared) {
       return onTimeMs;
     }
     if (deferred.isLazy()) {
-      return isShared ? onTimeMs : NEVER;
+      return NEVER;
     }
     long drawn = actor.digest() + it.name().hashCode();
     return onTimeMs + 1000 * Math.floorMod(drawn, Math.max(1, deferred.spread().toSeconds()));
+  }
+
+  boolean isLazy(Reminder it) {
+    return !isShared && it.schedule() instanceof Recurrence.Deferred deferred && deferred.isLazy();
   }
 
   /**

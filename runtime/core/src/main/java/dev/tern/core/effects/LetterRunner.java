@@ -26,7 +26,7 @@ final class LetterRunner {
   /**
    * One letter's turn.
    *
-   * @param number with the sender, seeds the update's random numbers
+   * @param number among its sender's letters, or 0 if it is none
    * @param player whose call led to the letter, or empty
    * @param roomBytes how much more the actor may come to have waiting, by this turn's end
    * @param otherwise for a letter to a task, what is sent if that is rejected
@@ -53,6 +53,8 @@ final class LetterRunner {
     }
   }
 
+  private static final long NO_CLIENT = 0;
+
   /** Stands for every rejection that was the actor's own decision. */
   private static final Answer DECLINED = new Answer.Rejected("the receiver declined it", false);
 
@@ -66,11 +68,13 @@ final class LetterRunner {
   private final Shard shard;
   private final ActorId id;
   private final ActorEffects.Seat seat;
+  private final TurnGate gate;
 
   /** What the last {@link #DECLINED} stood for. */
   private Answer declined = DECLINED;
 
-  LetterRunner(EffectsContext post, ActorId id, ActorEffects.Seat seat) {
+  LetterRunner(EffectsContext post, ActorId id, ActorEffects.Seat seat, TurnGate gate) {
+    this.gate = gate;
     this.id = id;
     this.post = post;
     this.shard = post.shard();
@@ -125,7 +129,7 @@ final class LetterRunner {
         answer =
             isTask(post.catalog().typeOrStandIn(id.type()), turn.method())
                 ? start(turn, live)
-                : passes.apply(live, update(turn), originOf(turn));
+                : passes.apply(live, update(turn, live), originOf(turn));
         if (live.isDeliberate(answer)) {
           declined = answer;
           answer = DECLINED;
@@ -170,12 +174,13 @@ final class LetterRunner {
     return shard.host().bans();
   }
 
-  private RecordedUpdate update(Turn turn) {
+  /** Its id seeds its keys and random numbers, and no two updates follow the same version. */
+  private RecordedUpdate update(Turn turn, LiveState live) {
     return new RecordedUpdate(
-        CallId.numbered(turn.from().hashCode(), turn.number()),
+        CallId.numbered(NO_CLIENT, live.version()),
         turn.method(),
         Request.ANY_VERSION,
-        shard.host().regionClock().nowMs(),
+        gate.turnMs(),
         turn.arguments(),
         0,
         turn.arguments().length);

@@ -31,11 +31,8 @@ record OwnLetters(
   /** It keeps a chain of reminders with no delay from spinning. */
   private static final int FIRINGS_A_TURN = 16;
 
-  /** The same, for those that were due when the alarm rang. */
-  private static final int OVERDUE_FIRINGS_A_TURN = 1024;
-
-  /** Sets their numbers apart from those of letters, so that no two turns mint one key. */
-  private static final long OWN_TURNS = 1L << 62;
+  /** The same, for those that were due when the pass began. */
+  private static final int OWED_FIRINGS_A_TURN = 1024;
 
   private static final int TRY_AGAIN_MS = 5000;
 
@@ -43,31 +40,79 @@ record OwnLetters(
   private static final long ONLY_THE_STATE_WENT_BACK = Long.MAX_VALUE;
 
   /**
-   * Returns whether some that were due when the alarm rang are left for the next turn. Any others
-   * ring again. One that cannot run yet keeps its place, and those after it go on.
+   * Returns whether the pass is through. One that cannot run yet keeps its place, and those after
+   * it go on.
    */
-  boolean fireReminders(long rungAtMs) {
-    long overdueBeforeMs = Math.min(rungAtMs + 1, wallMs());
-    Reminder waiting = null;
-    int fired = 0;
-    while (agenda.dueAfter(waiting, wallMs()) instanceof Reminder due) {
-      boolean overdue = due.dueMs() < overdueBeforeMs;
-      if (fired >= (overdue ? OVERDUE_FIRINGS_A_TURN : FIRINGS_A_TURN)
-          || !effects.mayFire(waiting == null && fired == 0)) {
-        if (overdue && fired > 0) {
-          return true;
-        }
-        break;
-      }
-      if (fire(due)) {
-        fired++;
-      } else {
-        agenda.add(due);
-        waiting = due;
+  boolean fireReminders(ReminderPass pass) {
+    agenda.tellAdditions(pass);
+    pass.takesLazyOnes |= deleteIfFirst(pass);
+    boolean isThrough = !pass.takesLazyOnes || fireOwed(pass);
+    if (isThrough && pass.takesLazyOnes) {
+      fireChained(pass);
+    }
+    agenda.tellAdditions(null);
+    if (isThrough) {
+      agenda.resetAlarm(pass.blocked.isEmpty() ? 1 : nextTryMs(pass));
+    }
+    return isThrough;
+  }
+
+  /**
+   * A deletion goes ahead of lazy reminders, which would start its term afresh. Returns whether any
+   * other is due that is not lazy.
+   */
+  private boolean deleteIfFirst(ReminderPass pass) {
+    for (Reminder it = nextOwed(null, pass); it != null; it = nextOwed(it, pass)) {
+      if (it.letter().method() == RecordedUpdate.DELETE && !ActorTasks.isSleeper(it)) {
+        tryToFire(it, pass);
+      } else if (!agenda.isLazy(it)) {
+        return true;
       }
     }
-    agenda.resetAlarm(waiting == null ? 1 : nextTryMs(waiting, fired > 0));
     return false;
+  }
+
+  private boolean fireOwed(ReminderPass pass) {
+    Reminder passed = null;
+    for (int tried = 0; nextOwed(passed, pass) instanceof Reminder due; tried++) {
+      if (tried == OWED_FIRINGS_A_TURN || !effects.mayFire(tried == 0)) {
+        return false;
+      }
+      tryToFire(due, pass);
+      passed = pass.blocked.contains(due.name()) ? due : passed;
+    }
+    return true;
+  }
+
+  /** Those that the pass has set for its own time. Any that are left ring again. */
+  private void fireChained(ReminderPass pass) {
+    Reminder passed = null;
+    int tried = 0;
+    while (agenda.dueAfter(passed, pass.atMs) instanceof Reminder due
+        && tried < FIRINGS_A_TURN
+        && effects.mayFire(false)) {
+      if (pass.blocked.contains(due.name())) {
+        passed = due;
+      } else {
+        tryToFire(due, pass);
+        tried++;
+      }
+    }
+  }
+
+  private @Nullable Reminder nextOwed(@Nullable Reminder passed, ReminderPass pass) {
+    Reminder next = agenda.dueAfter(passed, pass.atMs);
+    while (next != null && !pass.owes(next)) {
+      next = agenda.dueAfter(next, pass.atMs);
+    }
+    return next;
+  }
+
+  private void tryToFire(Reminder due, ReminderPass pass) {
+    if (!fire(due, pass.atMs)) {
+      agenda.add(due);
+      pass.blocked.add(due.name());
+    }
   }
 
   void putOffReminders() {
@@ -111,10 +156,24 @@ record OwnLetters(
       } else if (it.isDeferred()) {
         agenda.add(it.with(Send.Doubt.REPEATED));
       } else if (!it.isTick()) {
-        useUp(it);
+        useUp(it, nowMs);
         mailbag.rejected(it.letter(), DeadLetter.Cause.RESTORED);
       }
     }
+  }
+
+  /**
+   * For a restored actor that is about to get its part of a trade: runs again the deferred
+   * reminders that the trade had waited for. The others that were overdue are {@linkplain
+   * #doubtOverdue dealt with}.
+   */
+  void repeatDeferredBy(long atMs) {
+    for (Reminder it = agenda.dueAfter(null, atMs); it != null; it = agenda.dueAfter(it, atMs)) {
+      if (it.isDeferred() && !fire(it, atMs)) {
+        agenda.add(it);
+      }
+    }
+    doubtOverdue();
   }
 
   /** Runs a letter of the actor to itself for a caller. Null if it cannot have its turn yet. */
@@ -124,11 +183,11 @@ record OwnLetters(
         : null;
   }
 
-  private boolean fire(Reminder due) {
+  private boolean fire(Reminder due, long atMs) {
     if (due.lackedZone() != null) {
       return false;
     }
-    useUp(due);
+    useUp(due, atMs);
     if (agenda.putOffIfEarly(due, wallMs()) || leases.extend(due)) {
       return true;
     }
@@ -162,22 +221,22 @@ record OwnLetters(
   }
 
   /** One that repeats is set again before it runs, so that it can cancel itself. */
-  private void useUp(Reminder due) {
+  private void useUp(Reminder due, long atMs) {
     if (due.schedule() == null) {
       agenda.cancel(due.name());
     } else {
-      agenda.add(due.nextAfter(wallMs()).in(Reminder.Phase.USUAL).with(Send.Doubt.NONE));
+      agenda.add(due.nextAfter(atMs).in(Reminder.Phase.USUAL).with(Send.Doubt.NONE));
     }
   }
 
   /** Actors that wait for one thing try again at different times, or one would take each chance. */
-  private long nextTryMs(Reminder waiting, boolean progressed) {
-    long nowMs = wallMs();
-    long retryMs = nowMs + shard.host().loop().random().nextInt(TRY_AGAIN_MS / 10, TRY_AGAIN_MS);
-    return agenda.firstAfter(waiting) instanceof Reminder next
-            && (progressed || next.dueMs() > nowMs)
-        ? Math.min(retryMs, next.dueMs())
-        : retryMs;
+  private long nextTryMs(ReminderPass pass) {
+    long retryMs = wallMs() + shard.host().loop().random().nextInt(TRY_AGAIN_MS / 10, TRY_AGAIN_MS);
+    return agenda.all().stream()
+        .filter(it -> it.dueMs() > pass.atMs || !pass.blocked.contains(it.name()))
+        .mapToLong(it -> Math.min(retryMs, it.dueMs()))
+        .findFirst()
+        .orElse(retryMs);
   }
 
   /** A deletion has no fallback and cannot be a dead letter, so one that fails is tried again. */
@@ -219,7 +278,7 @@ record OwnLetters(
     long roomBytes = ActorEffects.UTMOST_ROOM_BYTES - effects.weightBytes();
     return new LetterRunner.Turn(
         id,
-        OWN_TURNS | seat.live().version(),
+        0,
         own.method(),
         own.arguments(),
         own.player(),

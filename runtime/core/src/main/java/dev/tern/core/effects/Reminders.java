@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * has {@link TimerRoom}, which it asks for at each update. With none, it has an alarm.
  */
 final class Reminders {
-  static final long NONE_OVERDUE = Long.MAX_VALUE;
+  static final long NONE_OWED = Long.MAX_VALUE;
 
   private static final long NO_ALARM = 0;
 
@@ -60,6 +60,7 @@ final class Reminders {
   private final Map<String, Reminder> leases = new LinkedHashMap<>(0);
 
   private final Runnable onDue;
+  private @Nullable ReminderPass firing;
   private Loop.@Nullable Timer timer;
   private long timerMs = NO_ALARM;
   private long alarmMs = NO_ALARM;
@@ -163,6 +164,9 @@ final class Reminders {
     earliestAddedMs = Math.min(earliestAddedMs, reminder.dueMs());
     weightBytes += reminder.weightBytes();
     deferredCount += reminder.isDeferred() ? 1 : 0;
+    if (firing != null) {
+      firing.added(reminder);
+    }
   }
 
   void cancel(String name) {
@@ -206,29 +210,54 @@ final class Reminders {
     return passed != null ? byTime.higher(passed) : byTime.isEmpty() ? null : byTime.first();
   }
 
+  /** Whether a reminder must run before a turn at this time. */
+  boolean anyOwed(long nowMs) {
+    return owedFromMs(nowMs, true) != NONE_OWED
+        || (deferredCount > 0
+            && nowMs >= putOffUntilMs
+            && repeating.values().stream().anyMatch(it -> deferral.isMisdated(it, nowMs)));
+  }
+
   /**
-   * The time of the earliest reminder that waits only for its alarm or timer to be heard, or {@link
-   * #NONE_OVERDUE}. One that could not run has put its alarm off. One that is deferred waits for no
-   * alarm.
+   * The first time at which a turn must wait for a reminder, or {@link #NONE_OWED} if that is after
+   * {@code byMs}. One that could not run has put its alarm off, and holds nobody up until then.
    */
-  long overdueSinceMs(boolean ticksToo) {
-    if (byTime.isEmpty()) {
-      return NONE_OVERDUE;
+  long owedFromMs(long byMs, boolean ticksToo) {
+    long ringsMs = runsOnTimer() ? timerMs : alarmMs;
+    if (ringsMs - SHORTEST_ALARM_PERIOD_MS > byMs && deferredCount == 0) {
+      return NONE_OWED;
     }
-    long nowMs = shard.host().regionClock().nowMs();
-    boolean hasRung = (runsOnTimer() ? timerMs : alarmMs) <= nowMs;
-    if (deferredCount == 0 ? !hasRung : nowMs < putOffUntilMs) {
-      return NONE_OVERDUE;
+    long owedMs = NONE_OWED;
+    for (Reminder it = dueAfter(null, byMs);
+        it != null && it.dueMs() < owedMs;
+        it = dueAfter(it, byMs)) {
+      long notBeforeMs =
+          it.isDeferred() ? putOffUntilMs : ringsMs - (runsOnTimer() ? 0 : alarmLateMs(it));
+      if ((ticksToo || !it.isTick()) && notBeforeMs <= byMs) {
+        owedMs = Math.min(owedMs, Math.max(it.dueMs(), notBeforeMs));
+      }
     }
-    if (deferredCount > 0
-        && repeating.values().stream().anyMatch(it -> deferral.isMisdated(it, nowMs))) {
-      return nowMs;
-    }
-    Reminder due = dueAfter(null, nowMs);
-    while (due != null && ((due.isTick() && !ticksToo) || !(hasRung || due.isDeferred()))) {
-      due = dueAfter(due, nowMs);
-    }
-    return due == null ? NONE_OVERDUE : due.dueMs();
+    return owedMs;
+  }
+
+  /** Whether it wakes nobody, and runs only ahead of another turn. */
+  boolean isLazy(Reminder it) {
+    return deferral.isLazy(it);
+  }
+
+  /**
+   * Whether an earlier build has deferred what this one does not, as for a type of one instance.
+   */
+  boolean lacksAlarm() {
+    return deferredCount > 0
+        && deferral.isShared()
+        && !runsOnTimer()
+        && (alarmMs == NO_ALARM || alarmMs > firstAlarmMs());
+  }
+
+  /** Sets who is told of each reminder that is added. */
+  void tellAdditions(@Nullable ReminderPass pass) {
+    firing = pass;
   }
 
   boolean hasAlarmAt(long wallMs) {
@@ -275,13 +304,15 @@ final class Reminders {
       if (it.dueMs() >= firstMs || it.phase() == Reminder.Phase.HELD) {
         break;
       }
-      long lateMs =
-          it.schedule() instanceof Recurrence.FixedRate(Duration period)
-              ? Math.max(0, SHORTEST_ALARM_PERIOD_MS - period.toMillis())
-              : 0;
-      firstMs = Math.min(firstMs, deferral.alarmMsOf(it, it.dueMs() + lateMs));
+      firstMs = Math.min(firstMs, deferral.alarmMsOf(it, it.dueMs() + alarmLateMs(it)));
     }
     return firstMs;
+  }
+
+  private static long alarmLateMs(Reminder it) {
+    return it.schedule() instanceof Recurrence.FixedRate(Duration period)
+        ? Math.max(0, SHORTEST_ALARM_PERIOD_MS - period.toMillis())
+        : 0;
   }
 
   /**

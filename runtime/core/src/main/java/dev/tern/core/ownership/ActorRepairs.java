@@ -12,6 +12,7 @@ import dev.tern.core.call.CallDates;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.data.Erasure;
 import dev.tern.core.data.StateQuery;
+import dev.tern.core.effects.ActorEffects;
 import dev.tern.core.effects.StoredLeases;
 import dev.tern.core.shard.CallAttempt;
 import dev.tern.core.shard.Shard;
@@ -133,10 +134,10 @@ final class ActorRepairs {
       return;
     }
     CallAttempt attempt = waiting;
-    waiting = null;
-    if (attempt == null || attempt.answered()) {
+    if (attempt == null || attempt.answered() || awaitsReminders(attempt)) {
       return;
     }
+    waiting = null;
     if (!home.houses(resident) || resident.isHeld() || shard.batchFull()) {
       refuse(attempt);
     } else if (shard.stoppedRuns().pauseMs(home.id(), false) > 0) {
@@ -148,6 +149,17 @@ final class ActorRepairs {
     } else {
       attempt.answerAfterCommit(migrate(attempt.method().type()));
     }
+  }
+
+  /**
+   * A reminder that is due would erase the restored state. Once it has run, the restore finds that
+   * the actor has changed, and its caller reads it again.
+   */
+  private boolean awaitsReminders(CallAttempt attempt) {
+    return attempt.method() instanceof StateRestore
+        && home.houses(resident)
+        && !resident.isHeld()
+        && resident.admit() == ActorEffects.WAIT;
   }
 
   private static void refuse(CallAttempt attempt) {

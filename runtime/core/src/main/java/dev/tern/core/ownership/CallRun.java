@@ -41,7 +41,8 @@ final class CallRun {
       Shard shard,
       ClientTable clientTable,
       List<CallAttempt> attempts,
-      ReplayingRunner passes) {
+      ReplayingRunner passes,
+      long wallMs) {
     this.resident = resident;
     this.shard = shard;
     this.clientTable = clientTable;
@@ -49,7 +50,6 @@ final class CallRun {
     this.answers = new Answer[attempts.size()];
     this.ran = new boolean[answers.length];
     this.indexes = answers.length == 1 ? null : HashMap.newHashMap(answers.length);
-    long wallMs = shard.host().regionClock().nowMs();
     long resultBytes = 0;
     for (int i = 0; i < answers.length; i++) {
       if (resultBytes > Limits.RESULT_BYTES) {

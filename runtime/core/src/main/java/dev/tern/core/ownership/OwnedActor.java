@@ -89,9 +89,6 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
   /** Whether the queued calls wait for {@link SlowCalls}. */
   private boolean delayed;
 
-  /** Whether they wait for overdue reminders, of which there were too many for one turn. */
-  private boolean awaitsReminders;
-
   /** What the calls of the last run of several took, without the encoding that they shared. */
   private long nanosACall;
 
@@ -211,6 +208,9 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
       attempt.answer(trouble);
       return;
     }
+    if (affairs != null && affairs.keepsBack(attempt)) {
+      return;
+    }
     if (attempt.method() instanceof StateQuery query) {
       if (query.id() == StateQuery.GET) {
         showState(attempt);
@@ -306,7 +306,7 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
     if (sequencer != null) {
       sequencer.retire();
     }
-    if (!hasOverdueReminders()) {
+    if (!owesReminders(shard.host().regionClock().nowMs())) {
       runQueued();
     }
     refuseQueued();
@@ -392,13 +392,15 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
 
   @Override
   public void published() {
-    awaitsReminders = false;
     runQueued();
-    if (affairs != null && !awaitsReminders) {
+    if (affairs != null) {
       affairs.attend();
     }
     if (repairs != null) {
       repairs.run();
+    }
+    if (affairs != null) {
+      affairs.endAttention().forEach(home::call);
     }
   }
 
@@ -509,17 +511,16 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
       return;
     }
     SlowCalls slow = shard.host().slowCalls();
-    if (attempt.isQuery()
-        && queued.isEmpty()
-        && sequencer == null
-        && !slow.delays(attempt)
-        && !hasOverdueReminders()) {
+    boolean mayRunAtOnce =
+        attempt.isQuery() && queued.isEmpty() && sequencer == null && !slow.delays(attempt);
+    long nowMs = mayRunAtOnce ? shard.host().regionClock().nowMs() : 0;
+    if (mayRunAtOnce && !owesReminders(nowMs)) {
       long beganNanos = shard.host().loop().nanos();
       if (live().unreadable() instanceof Answer refusal) {
         decodingStopped();
         attempt.answer(refusal);
       } else {
-        queryAtOnce(attempt);
+        queryAtOnce(attempt, nowMs);
       }
       slow.ran(attempt, beganNanos);
       return;
@@ -564,13 +565,13 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
     }
   }
 
-  private void queryAtOnce(CallAttempt attempt) {
+  private void queryAtOnce(CallAttempt attempt, long nowMs) {
     CallMessage.Call call = attempt.call();
     if (shard.host().bans().objection(attempt) instanceof Answer banned) {
       attempt.answer(banned);
       return;
     }
-    Answer answer = query(call, shard.host().regionClock().nowMs());
+    Answer answer = query(call, nowMs);
     if (live().stop() instanceof StopCause stop) {
       revert();
       shard.stoppedRuns().pause(id, false, stop.during() == StopCause.During.METHOD);
@@ -645,8 +646,13 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
     return attempts;
   }
 
-  private boolean hasOverdueReminders() {
-    return affairs != null && affairs.hasOverdueReminders();
+  private boolean owesReminders(long nowMs) {
+    return affairs != null && affairs.owesReminders(nowMs);
+  }
+
+  /** See {@link ActorEffects#admit}. */
+  long admit() {
+    return affairs == null ? shard.host().regionClock().nowMs() : affairs.admit();
   }
 
   @Override
@@ -655,24 +661,26 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
   }
 
   private void runTimed() {
-    if (queued.isEmpty() || isHeld() || awaitsReminders) {
+    if (queued.isEmpty() || isHeld()) {
       return;
     }
-    if (affairs != null && !affairs.runOverdueReminders()) {
-      awaitsReminders = true;
-      shard.afterCommit(home.pinned(this::requestAttention));
+    long nowMs = admit();
+    if (nowMs == ActorEffects.WAIT) {
+      if (shard.stoppedRuns().pauseMs(id, false) > 0) {
+        takeQueued().forEach(attempt -> attempt.answer(StopCause.REFUSAL));
+      }
       return;
     }
     List<CallAttempt> attempts = takeQueued();
     if (!attempts.isEmpty()) {
       long beganNanos = shard.host().loop().nanos();
       ReplayingRunner passes = new ReplayingRunner(shard, id, LONGEST_PASS_NANOS);
-      run(attempts, passes);
+      run(attempts, passes, nowMs);
       shard.host().slowCalls().ran(attempts.get(passes.latest()), beganNanos);
     }
   }
 
-  private void run(List<CallAttempt> attempts, ReplayingRunner passes) {
+  private void run(List<CallAttempt> attempts, ReplayingRunner passes, long nowMs) {
     boolean paused = shard.stoppedRuns().pauseMs(id, false) > 0;
     Answer refusal =
         shard.backlog() instanceof Answer full
@@ -684,13 +692,13 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
       return;
     }
     long beganNanos = attempts.size() > 1 ? shard.host().loop().nanos() : 0;
-    CallRun run = new CallRun(this, shard, clientTable, attempts, passes);
+    CallRun run = new CallRun(this, shard, clientTable, attempts, passes, nowMs);
     if (attempts.size() > 1) {
       nanosACall = (shard.host().loop().nanos() - beganNanos) / attempts.size();
     }
     while (passes.again(live(), i -> attempts.get(i).caller())) {
       revert();
-      run = new CallRun(this, shard, clientTable, attempts, passes);
+      run = new CallRun(this, shard, clientTable, attempts, passes, nowMs);
     }
     if (passes.culprit() >= 0) {
       passes.convict(attempts.get(passes.culprit()).caller());

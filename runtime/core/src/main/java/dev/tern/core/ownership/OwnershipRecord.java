@@ -424,6 +424,9 @@ public final class OwnershipRecord extends Activation {
     if (occupied() && singleInstance()) {
       host.reads().lead().loaded();
     }
+    if (affairs() instanceof ActorEffects affairs) {
+      affairs.loaded();
+    }
   }
 
   @Override

@@ -55,7 +55,7 @@ final class OldDataIT {
   }
 
   @ParameterizedTest
-  @CsvSource({"3, 9300", "4, 9400", "5, 9500", "6, 9700", "7, 9800"})
+  @CsvSource({"3, 9300", "4, 9400", "5, 9500", "6, 9700", "7, 9800", "8, 3700"})
   void disksOpenWithAllThatWasConfirmedOrStillDue(int format, int port) throws Exception {
     putBackDisks("format-" + format, 2, port);
     cluster.run(format <= 4 ? "up --types-unchanged" : "up");
@@ -118,7 +118,7 @@ final class OldDataIT {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"format-5", "format-6", "format-7", "accepted-loss"})
+  @ValueSource(strings = {"format-5", "format-6", "format-7", "format-8", "accepted-loss"})
   void aBackupIsRestoredWhole(String name) throws Exception {
     data().unpack(name);
 
