@@ -14,6 +14,7 @@ import java.text.Normalizer;
 import java.util.HexFormat;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * A name or an address that has one owner at most. Names that differ only in case, in the form of
@@ -57,12 +58,39 @@ public class UniqueName {
     return owner;
   }
 
-  private static String keyOf(String space, String name) {
-    String plain =
-        Normalizer.normalize(name, Normalizer.Form.NFKC)
-            .strip()
-            .toUpperCase(Locale.ROOT)
-            .toLowerCase(Locale.ROOT);
+  /**
+   * For a name that was claimed under release 73e3d2378 or before: gives it to its owner under the
+   * key that it has now. That differs only for a few rare letters, such as a capital sharp s. It is
+   * harmless for any other name, and to repeat. It is rejected if the name has two owners.
+   */
+  public static CompletableFuture<Void> carryOver(Tern tern, String space, String name) {
+    String formerKey = digestOf(space, folded(name));
+    if (formerKey.equals(keyOf(space, name))) {
+      return CompletableFuture.completedFuture(null);
+    }
+    UniqueNameRef former = UniqueNameRef.of(tern, formerKey);
+    return former
+        .owner()
+        .thenCompose(
+            owner ->
+                owner
+                    .map(by -> of(tern, space, name).claim(by).thenCompose(_ -> former.release(by)))
+                    .orElse(CompletableFuture.completedFuture(null)));
+  }
+
+  /** One folding may leave a letter that has other capitals, or accents that compose anew. */
+  static String keyOf(String space, String name) {
+    return digestOf(space, folded(folded(name)));
+  }
+
+  private static String folded(String name) {
+    return Normalizer.normalize(name, Normalizer.Form.NFKC)
+        .strip()
+        .toUpperCase(Locale.ROOT)
+        .toLowerCase(Locale.ROOT);
+  }
+
+  private static String digestOf(String space, String plain) {
     if (plain.isEmpty() || !UTF_8.newEncoder().canEncode(plain)) {
       throw new Rejected("a name is one or more whole characters");
     }
