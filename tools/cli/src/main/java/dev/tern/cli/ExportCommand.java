@@ -2,6 +2,9 @@ package dev.tern.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import dev.tern.api.Invalid;
 import dev.tern.api.spi.ActorType;
 import dev.tern.core.ActorId;
 import dev.tern.core.Limits;
@@ -12,6 +15,7 @@ import dev.tern.local.LocalClusterException;
 import dev.tern.recovery.BackupFolder;
 import dev.tern.recovery.BackupManifest;
 import dev.tern.recovery.BackupReader;
+import dev.tern.server.json.StateFilter;
 import dev.tern.server.json.StateJson;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -28,6 +32,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
+import picocli.CommandLine.TypeConversionException;
 
 @Command(
     name = "export",
@@ -78,7 +83,11 @@ final class ExportCommand implements Callable<Integer> {
   static final class ToFilter implements ITypeConverter<StateFilter> {
     @Override
     public StateFilter convert(String text) {
-      return StateFilter.parse(text);
+      try {
+        return StateFilter.parse(text);
+      } catch (Invalid e) {
+        throw new TypeConversionException(e.getMessage());
+      }
     }
   }
 
@@ -98,6 +107,8 @@ final class ExportCommand implements Callable<Integer> {
       } else if (backup != null) {
         exportBackup(backup, output);
       }
+    } catch (Invalid e) {
+      throw new LocalClusterException(String.valueOf(e.getMessage()), e);
     }
     return 0;
   }
@@ -105,12 +116,18 @@ final class ExportCommand implements Callable<Integer> {
   private void exportCluster(CallCommand.Where cluster, ExportProgress output)
       throws InterruptedException {
     try (StateRequests requests = new StateRequests(cluster, authority, Duration.ofMinutes(1))) {
+      ArrayNode conditions = JsonNodeFactory.instance.arrayNode();
+      filters.forEach(it -> conditions.add(it.text()));
+      String path =
+          "%s&state=%s&where=%s"
+              .formatted(
+                  StateRequests.pathOf(typeName, "prefix", prefix),
+                  !noState,
+                  CallCommand.escape(conditions.toString()));
       String next = cursor;
       do {
         String from = next == null ? "" : "&cursor=" + CallCommand.escape(next);
-        var page =
-            requests.get(
-                StateRequests.pathOf(typeName, "prefix", prefix) + "&state=" + !noState + from);
+        var page = requests.get(path + from);
         next = page.headers().firstValue("Tern-Cursor").orElse(null);
         String progress =
             page.headers()
@@ -119,7 +136,7 @@ final class ExportCommand implements Callable<Integer> {
                     () ->
                         new LocalClusterException(
                             "The answer lacks Tern's headers. Is that a node?"));
-        output.write(StateFilter.keep(filters, page.body()), next, Double.parseDouble(progress));
+        output.write(page.body(), next, Double.parseDouble(progress));
       } while (next != null);
     } catch (LocalClusterException e) {
       if (String.valueOf(e.getMessage()).contains(StateReader.WENT_BACK)) {
@@ -144,7 +161,7 @@ final class ExportCommand implements Callable<Integer> {
           manifest.omitted(), manifest.inTransit());
     }
     ScanRange range = new ScanRange(type.id(), prefix.getBytes(UTF_8), !noState, new byte[0]);
-    StateJson json = jsonOf(type, catalog, manifest);
+    StateJson json = jsonOf(type, catalog, manifest).where(filters);
     String scope = "%08x.".formatted(List.of(manifest.digests(), type.id(), prefix).hashCode());
     for (int shard = firstShard(scope); shard < Limits.SHARDS; ) {
       for (ActorId held : reader.undecided(shard, range)) {
@@ -152,7 +169,7 @@ final class ExportCommand implements Callable<Integer> {
             "'%s' is shown without its part of a trade that an absent region decides.%n",
             held.key());
       }
-      byte[] lines = StateFilter.keep(filters, json.lines(reader.rows(shard++, range)));
+      byte[] lines = json.lines(reader.rows(shard++, range));
       output.write(
           lines, shard < Limits.SHARDS ? scope + shard : null, (double) shard / Limits.SHARDS);
     }

@@ -1,5 +1,6 @@
 package dev.tern.server.http;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.tern.api.InDoubt;
@@ -23,6 +24,7 @@ import dev.tern.core.data.StateReader;
 import dev.tern.core.schema.Catalog;
 import dev.tern.core.schema.Schema;
 import dev.tern.core.state.StateRestore.RefusedTrades;
+import dev.tern.server.json.StateFilter;
 import dev.tern.server.json.StateJson;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
@@ -102,7 +104,8 @@ final class DataRoutes {
                   .thenApplyAsync(step -> page(step, json.lines(step.rows()))));
     }
     boolean states = target.choice("state", List.of("true", "false")).equals("true");
-    target.allowOnly(List.of("prefix", "cursor", "state"));
+    target.allowOnly(List.of("prefix", "cursor", "state", "where"));
+    List<StateFilter> filters = filtersIn(target.parameters().getOrDefault("where", "[]"));
     return within(
         pages,
         () ->
@@ -111,8 +114,23 @@ final class DataRoutes {
                     reader.scan(type, prefix, states, target.parameters().get("cursor"), divisor),
                 1,
                 StateReader.ScanStep::rows,
-                () -> json(type, states),
+                () -> json(type, states).where(filters),
                 DataRoutes::page));
+  }
+
+  /**
+   * The conditions of {@code tern export}, as a JSON array. Only a node knows the fields' types.
+   */
+  private static List<StateFilter> filtersIn(String where) {
+    try {
+      return MAPPER
+          .readTree(where)
+          .valueStream()
+          .map(it -> StateFilter.parse(it.asText()))
+          .toList();
+    } catch (JsonProcessingException | Invalid e) {
+      throw BadRequest.malformed("'where' is no list of conditions: " + e.getMessage());
+    }
   }
 
   private CompletableFuture<Response> one(ActorType<?> type, String key, String form) {

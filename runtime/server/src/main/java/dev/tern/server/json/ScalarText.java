@@ -57,7 +57,7 @@ final class ScalarText {
     ((Codec<Object>) ScalarCodecs.of(scalar)).write(parse(scalar, text), out, 0);
   }
 
-  private static Object parse(Scalar scalar, String text) {
+  static Object parse(Scalar scalar, String text) {
     if (scalar != Scalar.STRING && text.length() > MAX_CHARS) {
       throw new IllegalArgumentException("too long");
     }

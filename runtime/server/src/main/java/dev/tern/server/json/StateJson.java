@@ -3,8 +3,12 @@ package dev.tern.server.json;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonFactoryBuilder;
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamWriteConstraints;
 import com.fasterxml.jackson.core.util.ByteArrayBuilder;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.tern.api.Invalid;
 import dev.tern.api.Refused;
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Answer;
@@ -29,9 +33,18 @@ public final class StateJson {
   private static final JsonFactory JSON =
       new JsonFactoryBuilder()
           .rootValueSeparator("")
+          .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
+          .streamReadConstraints(
+              StreamReadConstraints.builder()
+                  .maxNameLength(Integer.MAX_VALUE)
+                  .maxStringLength(Integer.MAX_VALUE)
+                  .maxNestingDepth(Integer.MAX_VALUE)
+                  .build())
           .streamWriteConstraints(
               StreamWriteConstraints.builder().maxNestingDepth(Integer.MAX_VALUE).build())
           .build();
+
+  private static final ObjectMapper READER = new ObjectMapper(JSON.copy());
 
   private final ActorType<?> type;
   private final @Nullable AddedValues added;
@@ -40,6 +53,8 @@ public final class StateJson {
 
   /** Whether a later build may have been recorded since. */
   private final boolean isLive;
+
+  private List<StateFilter> filters = List.of();
 
   /** The shape of that schema's states, once one has needed it. */
   private volatile Shape.@Nullable Struct later;
@@ -63,12 +78,39 @@ public final class StateJson {
     return new StateJson(type, states ? recorded.readBy(type, build) : recorded, states, false);
   }
 
+  /** Leaves out the states that fail a condition. Call it before anything is written. */
+  public StateJson where(List<StateFilter> conditions) {
+    filters = List.copyOf(conditions);
+    return this;
+  }
+
   /**
    * An actor that this build cannot read has an {@code error} in place of its state.
    *
    * @throws Refused if one was saved by a later build, and this node cannot show it
+   * @throws Invalid if a condition makes no sense
    */
   public byte[] lines(List<ActorRow> rows) {
+    if (filters.isEmpty()) {
+      return allLines(rows);
+    }
+    Output kept = new Output();
+    rows.stream().map(it -> allLines(List.of(it))).filter(this::isWanted).forEach(kept::writeRaw);
+    return kept.toBytes();
+  }
+
+  private boolean isWanted(byte[] line) {
+    try {
+      JsonNode state = READER.readTree(line).get("state");
+      List<Shape.Struct> shapes =
+          isLive ? List.of(laterShape(), type.state()) : List.of(type.state(), laterShape());
+      return state == null || filters.stream().allMatch(it -> it.isMetBy(state, shapes));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private byte[] allLines(List<ActorRow> rows) {
     try {
       return write(rows, null);
     } catch (Refused e) {
@@ -78,7 +120,7 @@ public final class StateJson {
         return write(rows, "this build cannot read the state: " + e);
       }
       Output each = new Output();
-      rows.forEach(it -> each.writeRaw(lines(List.of(it))));
+      rows.forEach(it -> each.writeRaw(allLines(List.of(it))));
       return each.toBytes();
     }
   }

@@ -87,18 +87,22 @@ class StateJsonTest {
         .contains("{\"gems\":3,\"gold\":0}");
   }
 
-  private static <A> String line(StateJson json, ActorType<A> saving) {
+  static <A> String line(StateJson json, ActorType<A> saving) {
     Output state = new Output();
     saving.writeState(saving.create(), state);
     ActorRow row = ActorRow.of(ActorId.of(saving.id(), "ana"), 1, false, state.toBytes());
     return new String(json.lines(List.of(row)), UTF_8);
   }
 
-  private static SchemaHistory then(SchemaHistory history, ActorType<?> type) {
+  static SchemaHistory then(SchemaHistory history, ActorType<?> type) {
     return history.with(Schema.of(List.of(type))).withValuesOf(List.of(type));
   }
 
   private ActorType<?> hero(String members) throws IOException {
+    return hero(folder, members);
+  }
+
+  static ActorType<?> hero(Path folder, String members) throws IOException {
     Path classes = Files.createTempDirectory(folder, "");
     Path source =
         Files.writeString(
