@@ -154,7 +154,8 @@ public final class DirectoryPlanner {
       if (newcomer.isPresent() && rest.size() < Math.max(size, InitialMembers.REPLICAS)) {
         return with(rest, newcomer.get());
       }
-      if (rest.size() >= (departs(member, topology) ? 1 : InitialMembers.REPLICAS)) {
+      if (rest.size() >= (departs(member, topology) ? 1 : InitialMembers.REPLICAS)
+          && canSpare(member, rest)) {
         return rest;
       }
     }
@@ -184,9 +185,25 @@ public final class DirectoryPlanner {
     if (newcomer.isPresent() && inRegion(newcomer.get(), members) < inRegion(spare, rest)) {
       return with(rest, newcomer.get());
     }
-    // A change takes effect as it begins, so one that leaves no live majority stops the directory.
-    boolean wouldGoOn = 2 * rest.stream().filter(this::isUsable).count() > rest.size();
-    return rest.size() >= Math.max(size, InitialMembers.REPLICAS) && wouldGoOn ? rest : members;
+    return rest.size() >= Math.max(size, InitialMembers.REPLICAS) && keepMajority(rest)
+        ? rest
+        : members;
+  }
+
+  private boolean canSpare(Address member, List<Address> rest) {
+    return !runs(member) || keepMajority(rest);
+  }
+
+  /**
+   * A change takes effect as it begins, so one that leaves no live majority stops the directory.
+   */
+  private boolean keepMajority(List<Address> members) {
+    return 2 * members.stream().filter(this::runs).count() > members.size();
+  }
+
+  private boolean runs(Address member) {
+    return offers.get(member.region()) instanceof Heard(Offer offer, _)
+        && (offer.usable().contains(member) || offer.draining().contains(member));
   }
 
   /** A usable node that is no member, from the region with the fewest. */

@@ -135,9 +135,10 @@ public final class RegionPlanner {
         directoryMembers.stream()
             .filter(node -> node.region().equals(region) && roster.unwanted(node))
             .toList();
+    List<Address> draining = unwanted.stream().filter(roster::draining).toList();
     List<Address> slow = directoryMembers.stream().filter(roster::slow).toList();
     return roster.settled() || !usable.isEmpty()
-        ? Optional.of(new Offer(region, usable, unwanted, slow, spreadIndex))
+        ? Optional.of(new Offer(region, usable, unwanted, draining, slow, spreadIndex))
         : Optional.empty();
   }
 

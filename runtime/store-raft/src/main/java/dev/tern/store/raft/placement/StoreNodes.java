@@ -93,6 +93,14 @@ final class StoreNodes {
         .thenComparingDouble(speeds::usualLagMicros);
   }
 
+  /** Whether it runs soundly, and has been asked to give up its replicas. */
+  boolean draining(Address node) {
+    return nodes.get(node) instanceof Heard heard
+        && nowMs - heard.atMs() < FRESH_MS
+        && heard.report().draining()
+        && !heard.report().diskFailing();
+  }
+
   /** Whether its replicas should be made anew elsewhere. */
   boolean unwanted(Address node) {
     Heard heard = nodes.get(node);

@@ -59,6 +59,7 @@ public sealed interface StoreMessage extends Message {
               in.readList(Address::read),
               in.readList(Address::read),
               in.readList(Address::read),
+              in.readList(Address::read),
               in.readVarLong());
       case Hosting.TAG -> new Hosting(in.readVarInt());
       case DirectoryPlan.TAG -> new DirectoryPlan(PlacementPlan.read(in));
@@ -250,6 +251,7 @@ public sealed interface StoreMessage extends Message {
    *
    * @param usable a few nodes that could hold a replica, best first
    * @param unwanted members of the directory that are draining or gone
+   * @param draining those of them that still vote
    * @param slow members that are much slower than the rest of their region
    * @param spreadIndex {@link GroupView#spreadIndex} of the last plan that the region was told
    */
@@ -257,6 +259,7 @@ public sealed interface StoreMessage extends Message {
       String region,
       List<Address> usable,
       List<Address> unwanted,
+      List<Address> draining,
       List<Address> slow,
       long spreadIndex)
       implements StoreMessage {
@@ -267,6 +270,7 @@ public sealed interface StoreMessage extends Message {
       out.writeByte(TAG).writeString(region);
       out.writeList(usable, Address::write)
           .writeList(unwanted, Address::write)
+          .writeList(draining, Address::write)
           .writeList(slow, Address::write)
           .writeVarLong(spreadIndex);
     }

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -25,9 +26,11 @@ class DirectoryPlannerTest {
   private final List<Region> regions = new ArrayList<>();
   private final Set<String> cutOff = new HashSet<>();
   private final Set<Address> gone = new HashSet<>();
+  private final Set<Address> draining = new HashSet<>();
   private List<Address> members = nodes("a").toList();
   private List<Address> slow = List.of();
   private long nowMs;
+  private boolean lostMajority;
 
   @Test
   void hasEnoughMembersToBearAnyTwoMachinesOnceThereIsASecondRegion() {
@@ -109,6 +112,50 @@ class DirectoryPlannerTest {
     assertThat(planner.successor(view)).extracting(Address::region).isEqualTo("c");
   }
 
+  @Test
+  void noDrainOrLeaveBesideFaultsCostsItsLiveMajority() {
+    for (int seed = 0; seed < 2000; seed++) {
+      assertThat(new DirectoryPlannerTest().losesItsMajority(new Random(seed)))
+          .as("seed %d", seed)
+          .isFalse();
+    }
+  }
+
+  @Test
+  void aDrainThatHadToWaitGoesOnAfterTheHeal() {
+    Stream.of("a", "b").forEach(this::join);
+    cutOff.add("b");
+    settle();
+    draining.add(nodes("a").findFirst().orElseThrow());
+    assertThat(settle()).containsExactly("a", "a", "a", "b", "b");
+
+    cutOff.clear();
+    settle();
+    assertThat(members).doesNotContainAnyElementsOf(draining);
+  }
+
+  private boolean losesItsMajority(Random random) {
+    Stream.of("a", "b", "c", "d", "e").limit(random.nextInt(2, 6)).forEach(this::join);
+    for (int faults = random.nextInt(3); faults > 0; faults--) {
+      Address member = members.get(random.nextInt(members.size()));
+      var _ = random.nextBoolean() ? cutOff.add(member.region()) : gone.add(member);
+    }
+    settle();
+    if (regions.size() > 2 && random.nextBoolean()) {
+      leave(1);
+    } else {
+      members.stream().filter(_ -> random.nextInt(4) == 0).limit(2).forEach(draining::add);
+      settle();
+    }
+    return lostMajority;
+  }
+
+  private boolean hasLiveMajority() {
+    long live =
+        members.stream().filter(it -> !cutOff.contains(it.region()) && !gone.contains(it)).count();
+    return 2 * live > members.size();
+  }
+
   private List<String> join(String name) {
     regions.add(new Region(regions.size() + 1, name, Standing.ACTIVE, 0, List.of()));
     return settle();
@@ -124,12 +171,19 @@ class DirectoryPlannerTest {
       nowMs += 1000;
       for (Region region : regions) {
         if (!cutOff.contains(region.name())) {
-          List<Address> usable = nodes(region.name()).filter(node -> !gone.contains(node)).toList();
-          List<Address> unwanted = nodes(region.name()).filter(gone::contains).toList();
-          planner.heard(new Offer(region.name(), usable, unwanted, slow, 0), nowMs);
+          List<Address> usable =
+              nodes(region.name())
+                  .filter(node -> !gone.contains(node) && !draining.contains(node))
+                  .toList();
+          List<Address> unwanted =
+              nodes(region.name()).filter(node -> !usable.contains(node)).toList();
+          List<Address> voting = unwanted.stream().filter(node -> !gone.contains(node)).toList();
+          planner.heard(new Offer(region.name(), usable, unwanted, voting, slow, 0), nowMs);
         }
       }
+      boolean served = hasLiveMajority();
       members = planner.plan(members, new Topology(1, regions, SchemaHistory.NONE), nowMs);
+      lostMajority |= served && !hasLiveMajority();
       assertThat(members).hasSizeGreaterThanOrEqualTo(3).doesNotHaveDuplicates();
     }
     return members.stream().map(Address::region).sorted().toList();
