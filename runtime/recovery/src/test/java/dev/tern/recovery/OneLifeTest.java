@@ -3,11 +3,13 @@ package dev.tern.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
 import dev.tern.core.directory.Topology.Standing;
 import dev.tern.core.shard.HostStats;
 import dev.tern.testkit.cluster.SimNode;
+import dev.tern.testkit.probe.MultiProbeRef;
 import dev.tern.testkit.probe.SingleProbeRef;
 import dev.tern.testkit.probe.SingleProbeType;
 import dev.tern.testkit.world.SimLinks;
@@ -136,6 +138,23 @@ final class OneLifeTest {
 
     assertThat(drill.confirm("east", append("bo", 3).withMoveHere())).containsExactly(3L);
     assertOneLife(drill, "bo", List.of(3L), "north", "south", "abroad", "east");
+  }
+
+  @Test
+  void anOrphanThatALeaversJournalWaitsForIsCreatedAtItsHeir() {
+    String key = drill.client("west").caller().mintKey();
+    drill.confirm("west", MultiProbeRef.Requests.append(key, 1, 0));
+    drill.confirm("north", MultiProbeRef.Requests.append(key, 2, 0));
+    loseWest();
+    CompletableFuture<Restore.Tally> restore = drill.beginRestore("north");
+    drill.world.runForMs(1000);
+    List<Answer> answers = drill.call("north", MultiProbeRef.Requests.append(key, 3, 0));
+    drill.region("north").nodes().getLast().requestLeave("south");
+    drill.await(restore);
+
+    assertThat(drill.world.runUntil(() -> drill.region("north").is(Standing.LEFT), 60_000))
+        .isTrue();
+    assertThat(answers.getLast()).isInstanceOf(Answer.Confirmed.class);
   }
 
   @Test

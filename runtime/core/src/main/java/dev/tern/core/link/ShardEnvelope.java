@@ -126,7 +126,7 @@ public record ShardEnvelope(int from, int to, int shard, CommitStamp postmark, S
       }
       case Taken it -> begin(6, it, out).writeVarLong(it.generation());
       case Watching it -> it.message().write(begin(20, it, out));
-      case Unborn it -> begin(13, it, out);
+      case Unborn it -> it.believed().write(begin(13, it, out));
       case ShardMessage.Locate it -> begin(35, it, out);
       case Bequest it -> {
         out.writeByte(7).writeLong(it.ticket());
@@ -268,7 +268,7 @@ public record ShardEnvelope(int from, int to, int shard, CommitStamp postmark, S
               in.readBoolean(),
               in.readVarLong(),
               in.readList(ConfirmedKey::read));
-      case 13 -> new Unborn(ActorId.read(in));
+      case 13 -> new Unborn(ActorId.read(in), Location.read(in));
       case 35 -> new ShardMessage.Locate(ActorId.read(in));
       case 14 -> new Ahead(ActorId.read(in), in.readList(Input::readBytes));
       case 15 -> new FetchEstate(in.readLong(), in.readVarInt(), in.readBytes());

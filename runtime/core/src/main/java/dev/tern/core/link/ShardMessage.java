@@ -149,8 +149,12 @@ public sealed interface ShardMessage {
   /** Says that the handover of this generation is durable at its destination. */
   record Taken(ActorId actor, long generation) implements AboutActor {}
 
-  /** Tells an heir that a sealed shard does not have this actor, and will never create it. */
-  record Unborn(ActorId actor) implements AboutActor {}
+  /**
+   * Tells an heir that a sealed shard does not have this actor, and will never create it.
+   *
+   * @param believed the shard's own hint, which the heir's answer must be able to replace
+   */
+  record Unborn(ActorId actor, Location believed) implements AboutActor {}
 
   /** Named outcomes and pointers for the receiver to keep. */
   record Bequest(long ticket, List<Store.Entry> memories, List<Moved> pointers)

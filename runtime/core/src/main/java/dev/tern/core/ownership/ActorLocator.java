@@ -279,7 +279,8 @@ final class ActorLocator {
   /** Through the gate, because only a seal that is durable binds the shard's later owners. */
   private void leaveToHeir() {
     int heir = shard.host().cluster().topology().successor(shard.heir());
-    shard.witnesses().afterWitnessed(heir, () -> shard.send(heir, new ShardMessage.Unborn(id)));
+    ShardMessage unborn = new ShardMessage.Unborn(id, home.location());
+    shard.witnesses().afterWitnessed(heir, () -> shard.send(heir, unborn));
   }
 
   /** The hint may be old, and the actor somewhere within reach, so the directory is asked once. */

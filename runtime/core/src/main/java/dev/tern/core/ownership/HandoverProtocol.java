@@ -98,8 +98,9 @@ final class HandoverProtocol {
   }
 
   /** Finds or creates an actor that a leaving region lacks, and tells that region where it is. */
-  void unborn(OwnershipRecord home, int leaver) {
+  void unborn(OwnershipRecord home, int leaver, Location believed) {
     if (!home.occupied() && takesActors()) {
+      home.learn(believed);
       home.search().leftBy(leaver);
       home.search().createIfHandoverWasLost();
     }

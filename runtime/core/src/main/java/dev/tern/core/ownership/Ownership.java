@@ -143,7 +143,7 @@ public final class Ownership {
           visitFor(from, it.actor(), home -> transfers.receive(home, from, it));
       case ShardMessage.Taken it -> visitFor(from, it.actor(), home -> home.receive(it));
       case ShardMessage.Unborn it ->
-          visitFor(from, it.actor(), home -> transfers.unborn(home, from));
+          visitFor(from, it.actor(), home -> transfers.unborn(home, from, it.believed()));
       case ShardMessage.ToSequencer it ->
           visitInTurn(from, it, home -> transfers.receive(home, from, it));
       case ShardMessage.Glance it ->

@@ -58,7 +58,7 @@ final class TentativeViews implements Invariant {
               placesByEpoch.computeIfAbsent(
                   view.epoch(), epoch -> withResent(actor, places, epoch));
           checkSubmissionOrder(operation, view, suffix, known);
-          checkComplete(actor, history, operation, view, sight.log(), known);
+          checkComplete(actor, operation, view, sight.log(), known);
         }
       }
     }
@@ -138,7 +138,6 @@ final class TentativeViews implements Invariant {
    */
   private void checkComplete(
       ActorHistory actor,
-      History history,
       Operation viewer,
       Answer.Tentative view,
       List<Long> log,

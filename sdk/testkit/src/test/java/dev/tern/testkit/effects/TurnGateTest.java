@@ -220,7 +220,7 @@ final class TurnGateTest {
       case 8 -> {
         Runnable stop =
             atHome.caller().watch(TimekeeperRef.Requests.attend(KEY, "p" + ++names), _ -> {});
-        world.after(letters * 10 * World.MS, stop);
+        world.after(letters * 10L * World.MS, stop);
       }
       default ->
           anyClient()
