@@ -195,9 +195,7 @@ public final class Caller implements Tern {
     Place place = mayBeTentative(request) ? new Place(stream, stream.positionOf(request)) : null;
     Consumer<Answer> observed = observing(request, stream, listener);
     ActorId actor = place != null && key.page() != null ? actorOf(request) : null;
-    if (place == null
-        || actor == null
-        || !(fresh ? pooled.suits(actor, key) : pooled.holds(actor, request, key))) {
+    if (place == null || actor == null || !pooled.takes(actor, request, key, fresh, place)) {
       callAs(request, key, fresh, place, Interest.BOTH, observed);
     } else if (admits(actor, request, observed)) {
       open(pooled.number(actor, request, key, place, settings.maxTentative(), observed), observed);

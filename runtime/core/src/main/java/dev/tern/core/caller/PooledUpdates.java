@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A failover leaves a second's updates in doubt at once, and an account for each repeat would
  * keep the new host overloaded. So such a number is held for a while, and its repeat is sent under
  * it.
+ *
+ * <p>A stream may name a number as an update's {@code after} only if no other stream ever sends it.
+ * Otherwise the copy could hold that number, and yet have no mark of this stream.
  */
 final class PooledUpdates {
   /**
@@ -72,8 +75,7 @@ final class PooledUpdates {
     this.fallback = fallback;
   }
 
-  /** Whether to pool the first call under a key. */
-  boolean suits(ActorId actor, NumberedKey key) {
+  private boolean suits(ActorId actor, NumberedKey key) {
     long nowMs = loop.millis();
     return key.page() instanceof Pooling.Page page
         && page.pool() == numbers.client()
@@ -82,16 +84,23 @@ final class PooledUpdates {
         && crowds.add(actor, key.stream(), nowMs);
   }
 
-  /** Whether a repeat can be sent under the number of an earlier call. */
-  boolean holds(ActorId actor, Request request, NumberedKey key) {
-    return !held.isEmpty()
-        && isActive(key)
-        && held.containsKey(new Name(actor, request.method().id(), key));
+  /**
+   * Whether to pool a call: as the first under its key, or under the number of an earlier one.
+   *
+   * @param fresh whether its client knows that no earlier attempt can have been applied
+   */
+  boolean takes(ActorId actor, Request request, NumberedKey key, boolean fresh, Place place) {
+    Held earlier = held.isEmpty() ? null : held.get(new Name(actor, request.method().id(), key));
+    if (earlier == null) {
+      return fresh && suits(actor, key);
+    }
+    Place before = Objects.requireNonNull(earlier.call().place);
+    return isActive(key)
+        && (before.position.equals(place.position)
+            || before.stream.tryDisown(before.position.serial()));
   }
 
-  /**
-   * As {@link NumberedUpdates#number}, for a key that {@link #suits}, or that it {@link #holds}.
-   */
+  /** As {@link NumberedUpdates#number}, for a call that it {@link #takes}. */
   @Nullable PendingCall number(
       ActorId actor,
       Request request,
@@ -99,15 +108,17 @@ final class PooledUpdates {
       Place place,
       int maxSpan,
       Consumer<Answer> listener) {
-    Answers answers = new Answers(key, place.stream, place.position.serial(), listener);
     Held earlier = held.isEmpty() ? null : held.remove(new Name(actor, request.method().id(), key));
+    Answers answers = new Answers(key, place.stream, place.position.serial(), listener);
     PendingCall call =
         earlier == null
             ? numbers.number(actor, request, place, maxSpan, answers)
             : numbers.resume(earlier.call(), request, place, answers);
     if (call != null) {
       answers.unanswered = call;
-      long after = place.stream.pool(request, call.id.sequence());
+      answers.number = call.id.sequence();
+      long after =
+          place.stream.pool(request, earlier == null ? answers.number : Pooling.Key.AFTER_UNKNOWN);
       call.key = key;
       call.pooling = new Pooling.Key(key.id(), Objects.requireNonNull(key.page()).second(), after);
     }
@@ -130,13 +141,14 @@ final class PooledUpdates {
   }
 
   private void releaseOverdue() {
-    long nowMs = loop.millis();
-    while (!held.isEmpty() && held.firstEntry().getValue().untilMs() <= nowMs) {
-      numbers.release(held.pollFirstEntry().getValue().call());
-    }
+    // First, so that a failure below cannot leave the other numbers held for good.
     releasing = !held.isEmpty();
     if (releasing) {
       loop.scheduleMs(RELEASE_EVERY_MS, this::releaseOverdue);
+    }
+    long nowMs = loop.millis();
+    while (!held.isEmpty() && held.firstEntry().getValue().untilMs() <= nowMs) {
+      numbers.release(held.pollFirstEntry().getValue().call());
     }
   }
 
@@ -146,6 +158,7 @@ final class PooledUpdates {
     final UpdateStream stream;
     final Consumer<Answer> listener;
     final long serial;
+    long number;
 
     /** The one until the update is tentative, and the other from then on. */
     @Nullable PendingCall unanswered;
@@ -171,7 +184,7 @@ final class PooledUpdates {
             watched.takeOver(receipt, listener);
         case Answer.Rejected it when it.lost() -> repeat(Objects.requireNonNull(unanswered));
         case Answer.Confirmed _, Answer.Rejected _ -> {
-          stream.decided(serial);
+          stream.decided(serial, number);
           listener.accept(answer);
         }
         default -> {

@@ -137,7 +137,9 @@ public final class UpdateStream {
   }
 
   /**
-   * Says that a key which has its position is pooled under a number, and returns its {@code after}.
+   * Says that a key which has its position is pooled, and returns its {@code after}.
+   *
+   * @param number what the next update may name as its own {@code after}
    */
   long pool(Request update, long number) {
     UndecidedKey known = keys.get(hash(update, Objects.requireNonNull(update.idempotencyKey())));
@@ -152,11 +154,20 @@ public final class UpdateStream {
     return known.after();
   }
 
-  /** Says that the sequencer has decided an update of this position, which was pooled. */
-  void decided(long serial) {
-    if (lastPooled != null && lastPooled.serial == serial) {
+  /** Says that the sequencer has decided an update of this position, under this number. */
+  void decided(long serial, long number) {
+    if (lastPooled != null && lastPooled.serial == serial && lastPooled.number == number) {
       lastPooled.number = Pooling.Key.AFTER_VERDICT;
     }
+  }
+
+  /** Gives up the number of this position's update, unless a later update may have named it. */
+  boolean tryDisown(long serial) {
+    if (lastPooled == null || lastPooled.serial != serial) {
+      return false;
+    }
+    lastPooled.number = Pooling.Key.AFTER_UNKNOWN;
+    return true;
   }
 
   /**

@@ -49,6 +49,7 @@ public final class ReceiptSimulation {
   private final ReceiptWorkload workload;
   private final RegionTurnover turnover;
   private final Nemesis nemesis;
+  private final SocketPlayers players;
 
   private ReceiptSimulation(World world) {
     this.world = world;
@@ -62,6 +63,7 @@ public final class ReceiptSimulation {
     SizeDraw.applyTo(cluster);
     this.workload = new ReceiptWorkload(cluster);
     this.turnover = workload.turnover;
+    this.players = new SocketPlayers(world);
     this.nemesis = new Nemesis(cluster, shape, _ -> {});
   }
 
@@ -103,6 +105,7 @@ public final class ReceiptSimulation {
     for (ProbedActor subject : workload.subjects) {
       check(subject, readBack(subject));
     }
+    players.check(readBack(SocketPlayers.LOBBY));
     checkAlarms();
   }
 
@@ -116,7 +119,17 @@ public final class ReceiptSimulation {
     for (int i = world.random().nextInt(4); i > 0; i--) {
       sometime(() -> workload.withAny(workload.clients(), this::trouble));
     }
+    if (world.chance(0.4)) {
+      workload.withAny(workload.clients(), this::leavePlayersInDoubt);
+    }
     world.runForMs(shape.stormMs() + 1);
+  }
+
+  /** Players begin at a gateway that hears no answers, or whose calls are lost, for a while. */
+  private void leavePlayersInDoubt(SimClient gateway) {
+    boolean deaf = world.random().nextBoolean();
+    cutFor(1800, (from, to) -> (deaf ? to : from) == gateway.process());
+    players.begin(gateway, () -> workload.isOpen(gateway));
   }
 
   /** What befalls one client, just as it has updates open. */
