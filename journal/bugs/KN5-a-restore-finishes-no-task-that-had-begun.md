@@ -1,6 +1,6 @@
 # KN5. A restore finishes no task that had begun
 
-**Partly fixed.** After one region's restore, a survivor's sleeping task goes on though an update of it was undone, and so can make gold. It is fixed for a whole cluster, whose backup is [one cut](../consistent-cut.md) and whose restore finishes every task. For one region that comes back from a backup, the loss is a limit, and the restore names where it may lie.
+**Fixed, but for a limit.** It is fixed for a whole cluster, whose backup is [one cut](../consistent-cut.md) and whose restore finishes every task. For one region that comes back from a backup, the loss is a limit, and the restore names where it may lie.
 
 **Found by** A reading of the project's own records.
 
@@ -47,5 +47,8 @@ It costs one more small row for an update across regions, and one for a move. A 
 
 **Test of what is left** `SurvivingTaskTest#oneThatHadEndedKeepsItsUpdateOfASurvivorAndLosesThatOfAnActorThatWentBack`, `#theRestoreNamesATaskOfALostActor…`, and the four cases after it. Without the contacts, those four name nobody.
 Three more cases have a task that a letter started, one that fell asleep after the backup, and one that woke after it. Each is named.
-A survivor's task that is asleep at the restore is not listed as stuck. It goes on, though its earlier update may be undone, and is named as an ended one is.
-**A fix is left to try** for that: list a sleeper that heard from another actor after the backup began, as an awake task is listed. Its log would have to be dated against that backup, whose time no survivor is told. To list every sleeper that ever heard from another actor would strand those of the whole cluster. `SurvivingTaskTest#suchASleeperIsListedAndPaysNothing` is expected to fail.
+
+**A survivor's sleeper** went on though an earlier update of it was undone, and so made gold: it woke with its log dated as new.
+It now keeps the number of the last cut that its host had heard of, and the restore records that of its backup. One that fell asleep before the cut goes on. Any other is judged as if it had been awake, and so is listed if it had heard from another actor.
+That lists some sound ones, and all such sleepers where [there is no number](../begun-tasks.md#options). One that fell asleep under disk format 8 is older than every backup that has a number. A restore that ran under that format is not judged anew.
+`SurvivingTaskTest#suchASleeperIsListedAndPaysNothing` and the seeds of `BegunTasksTest` show it.

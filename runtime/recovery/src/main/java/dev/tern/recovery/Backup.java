@@ -239,7 +239,13 @@ public final class Backup {
       List<Integer> ids = regions.stream().map(Topology.Region::id).toList();
       return writer()
           .finishCut(
-              cluster, startedAt, topology, ids, List.copyOf(unshipped), List.copyOf(untrusted));
+              cluster,
+              startedAt,
+              topology,
+              ids,
+              List.copyOf(unshipped),
+              List.copyOf(untrusted),
+              reader.cut().numberBorne());
     }
 
     /** The backup is sound whether or not its regions hear of it. */

@@ -61,7 +61,8 @@ public enum BackupLayout {
         in.readLong(),
         this == FIRST
             ? RestoreAttempt.NONE
-            : new RestoreAttempt(in.readVarInt(), in.readLong(), in.readList(Input::readLong), 0),
+            : new RestoreAttempt(
+                in.readVarInt(), in.readLong(), in.readList(Input::readLong), 0, 0),
         Standby.NEVER);
   }
 }

@@ -27,6 +27,7 @@ import java.util.List;
  * @param untrusted the ids of those that had restarted, and could not tell whether on old disks
  * @param cut whether it has every row of those regions, and no effect without its cause. A power
  *     cut could have left them so.
+ * @param cutNumber that which all bears that followed the cut in those regions, or 0
  */
 public record BackupManifest(
     int format,
@@ -41,7 +42,8 @@ public record BackupManifest(
     boolean stopped,
     List<Integer> unshipped,
     List<Integer> untrusted,
-    boolean cut) {
+    boolean cut,
+    long cutNumber) {
   private static final int FIRST_TO_HOLD_LETTERS = 3;
   private static final int FIRST_WITH_ERASURE_LIST = 7;
 
@@ -85,7 +87,8 @@ public record BackupManifest(
         stopped,
         List.of(),
         untrusted,
-        cut);
+        cut,
+        0); // The heir numbers its cuts afresh.
   }
 
   public List<String> regionNames() {
@@ -181,7 +184,8 @@ public record BackupManifest(
             // Up to format 5, a backup waited until all was shipped.
             in.remaining() > 0 ? in.readList(Input::readVarInt) : List.of(),
             in.remaining() > 0 ? in.readList(Input::readVarInt) : List.of(),
-            in.remaining() > 0 && in.readBoolean()); // Nor has format 6.
+            in.remaining() > 0 && in.readBoolean(), // Nor has format 6.
+            in.remaining() > 0 ? in.readLong() : 0); // Nor has format 7.
     in.expectEnd();
     if (manifest.digests.size() != Limits.SHARDS) {
       throw new Malformed("a manifest lacks the digests of some shards");
@@ -197,5 +201,6 @@ public record BackupManifest(
     out.writeList(digests, (digest, to) -> to.writeString(digest)).writeBoolean(stopped);
     out.writeList(unshipped, (id, to) -> to.writeVarLong(id));
     out.writeList(untrusted, (id, to) -> to.writeVarLong(id)).writeBoolean(cut);
+    out.writeLong(cutNumber);
   }
 }

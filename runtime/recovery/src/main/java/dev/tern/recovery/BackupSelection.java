@@ -1,5 +1,6 @@
 package dev.tern.recovery;
 
+import dev.tern.core.directory.RestoreAttempt;
 import dev.tern.core.directory.Topology;
 import dev.tern.recovery.Restore.Source;
 import java.time.Instant;
@@ -57,6 +58,17 @@ final class BackupSelection {
         .filter(it -> !it.stopped() && it.regions().contains(region.id()))
         .map(BackupManifest::startedAt)
         .max(Comparator.naturalOrder());
+  }
+
+  /** See {@link RestoreAttempt#cut}. */
+  long earliestCut() {
+    List<BackupManifest> all = used.stream().map(Source::manifest).toList();
+    boolean haveAll =
+        LostRegions.open(now).stream()
+            .allMatch(
+                region -> region.former() || all.stream().anyMatch(it -> it.holds(region.id())));
+    long cut = all.stream().mapToLong(BackupManifest::cutNumber).min().orElse(0);
+    return haveAll && cut != 0 ? cut : RestoreAttempt.BEFORE_ALL_CUTS;
   }
 
   /** A line for each of the others. */

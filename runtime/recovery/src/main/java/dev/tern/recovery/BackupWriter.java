@@ -64,8 +64,9 @@ public final class BackupWriter {
       Topology topology,
       List<Integer> regions,
       List<Integer> unshipped,
-      List<Integer> untrusted) {
-    return finish(cluster, startedAt, topology, regions, unshipped, untrusted, false);
+      List<Integer> untrusted,
+      long cutNumber) {
+    return finish(cluster, startedAt, topology, regions, unshipped, untrusted, false, cutNumber);
   }
 
   /** Ends a backup of a stopped region's disks, whose groups may be of different ages. */
@@ -73,7 +74,7 @@ public final class BackupWriter {
       String cluster, Instant startedAt, StoredRegion stored, boolean ofStandby) {
     List<Integer> regions = List.of(stored.region().id());
     List<Integer> unshipped = ofStandby ? List.of() : regions;
-    return finish(cluster, startedAt, stored.topology(), regions, unshipped, regions, true);
+    return finish(cluster, startedAt, stored.topology(), regions, unshipped, regions, true, 0);
   }
 
   private BackupManifest finish(
@@ -83,7 +84,8 @@ public final class BackupWriter {
       List<Integer> regions,
       List<Integer> unshipped,
       List<Integer> untrusted,
-      boolean stopped) {
+      boolean stopped,
+      long cutNumber) {
     BackupManifest manifest =
         new BackupManifest(
             Formats.BACKUP.newest(),
@@ -98,7 +100,8 @@ public final class BackupWriter {
             stopped,
             unshipped,
             untrusted,
-            !stopped);
+            !stopped,
+            cutNumber);
     folder.finish(manifest);
     return manifest;
   }

@@ -248,7 +248,8 @@ public final class Restore {
             topology.nextEra(),
             envoy.loop().random().nextLong(),
             given.stream().map(it -> it.manifest().id()).toList(),
-            origin);
+            origin,
+            new BackupSelection(joined, given).earliestCut());
     List<Topology.Region> regions =
         LostRegions.advance(joined, it -> it.restoredBy(attempt, taker.id()));
     return new Topology(

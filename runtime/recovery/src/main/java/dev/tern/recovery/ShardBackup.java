@@ -29,6 +29,7 @@ import dev.tern.core.state.LiveState;
 import dev.tern.core.state.StoredState;
 import dev.tern.core.store.Store;
 import dev.tern.core.store.StoredShard;
+import dev.tern.core.task.StoredTasks;
 import dev.tern.core.task.TaskMark;
 import dev.tern.core.trade.StoredTrades;
 import java.util.Arrays;
@@ -201,13 +202,14 @@ final class ShardBackup {
     return unfinishedTasks(rows, actor);
   }
 
-  /** Those that follow the actor, and those that began at its copy here. */
+  /** Those that follow the actor, awake or asleep, and those that began at its copy here. */
   static Stream<TaskMark> unfinishedTasks(NavigableMap<byte[], byte[]> rows, ActorId actor) {
-    return Stream.of(StoreKeys.Role.HOME, StoreKeys.Role.TASKS)
-        .map(role -> StoreKeys.outbox(role, actor))
+    return Stream.of(
+            StoreKeys.image(StoreKeys.Role.HOME, actor),
+            StoreKeys.outbox(StoreKeys.Role.HOME, actor),
+            StoreKeys.outbox(StoreKeys.Role.TASKS, actor))
         .flatMap(prefix -> entries(rows.subMap(prefix, StoreKeys.beyond(prefix))))
-        .filter(it -> StoreKeys.isTaskMark(it.key()))
-        .map(it -> TaskMark.of(it.value()));
+        .flatMap(it -> StoredTasks.in(actor, it));
   }
 
   OwedEffects owedBy(ActorId held) {

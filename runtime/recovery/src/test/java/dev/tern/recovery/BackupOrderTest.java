@@ -101,7 +101,8 @@ final class BackupOrderTest {
             was.stopped(),
             was.unshipped(),
             was.untrusted(),
-            was.cut()));
+            was.cut(),
+            was.cutNumber()));
     return backup;
   }
 }

@@ -338,7 +338,8 @@ final class DoubtfulEffectsTest {
             false,
             List.of(),
             List.of(),
-            false));
+            false,
+            0));
     return folder;
   }
 

@@ -258,7 +258,7 @@ final class Drill {
     }
     List<Integer> ids = living.stream().map(Topology.Region::id).toList();
     writer.finishCut(
-        name, Instant.ofEpochMilli(envoy.loop().wallMs()), topology, ids, List.of(), List.of());
+        name, Instant.ofEpochMilli(envoy.loop().wallMs()), topology, ids, List.of(), List.of(), 0);
     return backup;
   }
 
@@ -449,6 +449,11 @@ final class Drill {
 
   private Cuts slow(Cuts real, Loop loop) {
     return new Cuts() {
+      @Override
+      public long latestHeard() {
+        return real.latestHeard();
+      }
+
       @Override
       public void step(long cut, Step step, Consumer<Result<Status>> done) {
         real.step(cut, step, done);

@@ -42,6 +42,22 @@ final class SleepingTaskTest {
   }
 
   @Test
+  void andThroughThatOfItsOwnRegionFromABackupWithNoNumber() {
+    restore("south", drill.backUpAtOnce(folder));
+
+    assertPaidOnce(drill);
+  }
+
+  @Test
+  void butIsListedIfSuchABackupRestoresAnother() {
+    restore("east", drill.backUpAtOnce(folder));
+    drill.world.runForMs(SLEEP_S * 1000);
+
+    assertThat(tags(drill, "cy")).containsExactly(0);
+    assertThat(drill.cluster.count(HostStats.Event.TASK_STUCK)).isOne();
+  }
+
+  @Test
   void andThroughOneOfTheWholeCluster() {
     Drill next = new Drill(2, "tern-2", 3, "east", "west", "south");
     next.deploy(CoinJarType.INSTANCE);
@@ -95,6 +111,18 @@ final class SleepingTaskTest {
 
     assertThat(tags(drill, "bo")).containsExactly(0, -1);
     assertThat(tags(drill, "cy")).containsExactly(0, 1);
+  }
+
+  @Test
+  void aRestoreNamesItIfItsActorWasErasedSince() {
+    BackupFolder backup = drill.backUp(folder.resolve("backup"));
+    drill.listBeside(backup).add(List.of(drill.erase(CoinJarType.INSTANCE, "ana")));
+    Drill next = new Drill(2, "tern-2", 3, "east", "west", "south").heedingLists();
+    next.deploy(CoinJarType.INSTANCE);
+
+    next.restore("east", backup);
+
+    assertThat(next.restoreProgress).anyMatch(it -> it.startsWith("The task that 'ana' began"));
   }
 
   private void restore(String lost, BackupFolder backup) {

@@ -26,7 +26,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Tasks of ana, in the east, when the south is restored with bo and cy. */
 final class SurvivingTaskTest {
@@ -307,7 +306,6 @@ final class SurvivingTaskTest {
   }
 
   @Test
-  @ExpectedToFail("KN5")
   void suchASleeperIsListedAndPaysNothing() {
     restoreBesideASleeper("east", "ana", "bo");
 

@@ -58,7 +58,7 @@ final class TasksCommand implements Callable<Integer> {
         after = show(http, "GET", PATH + "?after=" + after);
       }
     } else if (show(http, "POST", PATH + "/drop?id=" + id) == null && unheard.isEmpty()) {
-      throw new LocalClusterException("No stuck task has this id. See 'tern tasks list'.");
+      throw new LocalClusterException("No unfinished task has this id. See 'tern tasks list'.");
     }
     say((lists ? "Stuck tasks: " : "Tasks dropped: ") + tasks);
     unheard.forEach(it -> say("There may be more, so ask again. No answer from " + it));

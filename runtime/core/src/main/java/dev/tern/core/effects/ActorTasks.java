@@ -101,7 +101,7 @@ final class ActorTasks implements TaskStorage.Header {
 
   /** Returns false if there is no room for the task yet. */
   boolean wakeIfRoom(Reminder due) {
-    boolean hasRoom = post.tasks().haveRoomFor(id, methodOf(due));
+    boolean hasRoom = !post.tasks().isHeld(packedIn(due));
     if (hasRoom) {
       wake(due);
     }

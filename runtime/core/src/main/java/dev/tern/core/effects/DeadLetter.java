@@ -19,7 +19,8 @@ public record DeadLetter(long number, long failedMs, Cause cause, Send letter) {
     FAULT("its update threw or was stopped; see the receiver's log"),
     UNFIT("its method was dropped, its arguments do not fit, or it made the state too large"),
     NO_REGION("its receiver's key names a region that had not joined"),
-    HELD("reminders like it had to be stopped; it runs when their quarantine ends"),
+    HELD(
+        "reminders like it had to be stopped, and it runs when their quarantine ends; or it is a sleeping task, and wakes when its host has fewer unfinished ones"),
     RESTORED(
         "its sender went back in a restore, and it may have had its turn before that, or is its missing part of a trade");
 

@@ -14,6 +14,7 @@ import dev.tern.core.shard.HostStats;
 import dev.tern.core.state.Effect.Reminder;
 import dev.tern.core.state.Effect.Send;
 import dev.tern.core.state.FailedSends;
+import dev.tern.core.state.StoredState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -111,13 +112,18 @@ final class DeadLetters {
 
   /** Brings the list of held reminders up to date. */
   void listHeld(Reminders agenda) {
-    if (!bans().active() && post.deadLetters().total() == 0) {
+    if (!bans().active() && post.deadLetters().total() == 0 && !post.tasks().areSleepersHeld()) {
       return;
     }
     List<DeadLetter> held = new ArrayList<>(0);
     long nowMs = post.shard().host().regionClock().nowMs();
     for (Reminder it = agenda.dueAfter(null, nowMs); it != null; it = agenda.dueAfter(it, nowMs)) {
-      if (holds(it.letter())) {
+      if (ActorTasks.isSleeper(it)) {
+        if (post.tasks().isHeld(ActorTasks.packedIn(it))) {
+          Send task = new Send(id, ActorTasks.methodOf(it), StoredState.NO_BYTES, null);
+          held.add(new DeadLetter(0, it.dueMs(), DeadLetter.Cause.HELD, task));
+        }
+      } else if (holds(it.letter())) {
         held.add(new DeadLetter(0, it.dueMs(), DeadLetter.Cause.HELD, it.letter()));
       }
     }

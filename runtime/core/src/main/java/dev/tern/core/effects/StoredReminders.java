@@ -17,6 +17,11 @@ public final class StoredReminders {
     return header.readList(Reminder::read);
   }
 
+  /** The tasks that sleep among them, as they were packed. */
+  public static List<byte[]> sleepersAmong(List<Reminder> reminders) {
+    return reminders.stream().filter(ActorTasks::isSleeper).map(ActorTasks::packedIn).toList();
+  }
+
   public static boolean holdSleeperOf(int task, List<Reminder> reminders) {
     return reminders.stream()
         .anyMatch(it -> ActorTasks.isSleeper(it) && ActorTasks.methodOf(it) == task);

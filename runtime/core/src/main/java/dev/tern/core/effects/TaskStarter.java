@@ -18,7 +18,14 @@ public interface TaskStarter {
     Location location();
   }
 
+  /** Whether a new task may begin. */
   boolean haveRoomFor(ActorId actor, int method);
+
+  /** Whether so many tasks are awake that some sleepers have to wait. */
+  boolean areSleepersHeld();
+
+  /** Whether this one has to. */
+  boolean isHeld(byte[] packed);
 
   void start(Send letter, Records records);
 

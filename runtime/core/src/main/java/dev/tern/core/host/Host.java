@@ -251,6 +251,11 @@ public final class Host implements ShardHost {
     context.budgets().unconfirmed().take(unconfirmedBytes);
   }
 
+  /** The same, for so many quarters of the room for unfinished tasks. */
+  public void occupyTaskRoom(int quarters) {
+    context.budgets().taskMarks().take(context.budgets().taskMarks().mostBytes() / 4 * quarters);
+  }
+
   /** How many actors, copies and pointers are at rest in memory. */
   public long actorsInMemory() {
     return slots.serving().mapToLong(OpenShard::actorsInMemory).sum();

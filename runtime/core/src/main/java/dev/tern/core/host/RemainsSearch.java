@@ -14,6 +14,8 @@ import dev.tern.core.shard.StoredOutcome;
 import dev.tern.core.state.LiveState;
 import dev.tern.core.state.StoredState;
 import dev.tern.core.store.Store;
+import dev.tern.core.task.StoredTasks;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -27,6 +29,7 @@ import java.util.function.Predicate;
  */
 public final class RemainsSearch {
   private static final int PAGE_BYTES = 256 << 10;
+  private static final int MOST_TASKS_NAMED = 20;
 
   private record RowKind(byte[] prefix, Predicate<byte[]> holdsData, String words) {}
 
@@ -136,6 +139,7 @@ public final class RemainsSearch {
         page -> {
           if (page.entries().stream().map(Store.Entry::value).anyMatch(kind.holdsData)) {
             found(kind);
+            nameTasksIn(page.entries());
             readNextKind();
           } else if (page.more()) {
             read(kind, StoreKeys.after(page.entries().getLast().key()));
@@ -145,9 +149,24 @@ public final class RemainsSearch {
         });
   }
 
+  /** One may sleep for weeks, and is not listed meanwhile. */
+  private void nameTasksIn(List<Store.Entry> rows) {
+    rows.stream()
+        .flatMap(it -> StoredTasks.in(attempt.call().actor(), it))
+        .limit(MOST_TASKS_NAMED)
+        .map(
+            it ->
+                "%s has the task %s, which began at %s and goes on to its end; 'tern tasks drop %2$s' would leave it half done"
+                    .formatted(regionName(), it.id(), Instant.ofEpochMilli(it.beganWallMs())))
+        .forEach(left::add);
+  }
+
+  private String regionName() {
+    return Objects.requireNonNull(topology.region(shard.host().cluster().region())).name();
+  }
+
   private void found(RowKind kind) {
-    String name = Objects.requireNonNull(topology.region(shard.host().cluster().region())).name();
-    left.add(name + " has " + kind.words);
+    left.add(regionName() + " has " + kind.words);
     if (kind.equals(copy)) {
       eraseCopy.run();
     }

@@ -12,6 +12,7 @@ import dev.tern.core.sequencer.SequencerHeader;
 import dev.tern.core.state.LiveState;
 import dev.tern.core.state.StoredState;
 import dev.tern.core.trade.StoredTrades;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
@@ -112,6 +113,15 @@ public record OwnershipHeader(Standing standing, Location location) {
     } catch (RuntimeException _) {
       return null;
     }
+  }
+
+  /** The tasks that sleep in the header of a stored actor, as they were packed. */
+  public static List<byte[]> sleepersIn(byte[] stored) {
+    return hasAffairs(stored)
+        ? effectsIn(StoredState.load(stored).header(), StoredReminders::in)
+            .map(StoredReminders::sleepersAmong)
+            .orElse(List.of())
+        : List.of();
   }
 
   /** The {@link ActorRow#leases} in the header of a stored actor. */

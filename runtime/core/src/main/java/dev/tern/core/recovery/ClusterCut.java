@@ -93,6 +93,11 @@ public final class ClusterCut {
     return number;
   }
 
+  /** The number, if whatever followed the cut in these regions bears it. Otherwise 0. */
+  public long numberBorne() {
+    return following(false).isEmpty() ? number() : 0;
+  }
+
   /**
    * Completes once all that has been read so far is known to be of the views that were pinned,
    * unless the cut is {@link #lost} first.

@@ -32,6 +32,9 @@ public interface Cuts {
 
   long PAUSE_MS = 2_000;
 
+  /** Stands for a number that may be beyond any cut. */
+  long UNKNOWN = Long.MAX_VALUE;
+
   /** Small, so that a page holds up other reads and calls for about a millisecond. */
   int PAGE_BYTES = 256 << 10;
 
@@ -108,6 +111,14 @@ public interface Cuts {
             }
           });
     }
+  }
+
+  /**
+   * A number such that nothing which this process has heard, or read from the store, lies beyond a
+   * cut of a higher one. A database stores no number, and so can vouch for none.
+   */
+  default long latestHeard() {
+    return UNKNOWN;
   }
 
   /**

@@ -78,6 +78,11 @@ final class BlockingCall<T> {
     }
   }
 
+  /** Takes the ending of the same work, which an earlier run started, unless its answer has all. */
+  void endAs(BlockingCall<?> earlier) {
+    ending = earlier.ending instanceof Ending it && isUnlogged(it.answer()) ? it : null;
+  }
+
   /** Whether a logged answer says how the work ended, so that it need not be done again. */
   static boolean isHeldBy(Answer logged) {
     return logged.equals(Target.TIMED_OUT)

@@ -1,9 +1,11 @@
 package dev.tern.core.task;
 
+import dev.tern.api.spi.Answer;
 import dev.tern.core.shard.HostStats;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.TaskStorage;
 import dev.tern.core.state.Effect.Send;
+import dev.tern.core.task.RunEnding.Cause;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -55,16 +57,16 @@ final class HeaderTurns {
   /**
    * Ends the run, and leaves the task in the header if that can be, and otherwise with its mark.
    */
-  void sleepUntil(long wakeMs) {
+  void sleepUntil(long wakeMs, @Nullable Answer outcome) {
     if (header == null && await()) {
       return;
     }
-    if (header != null && log.putAway(header, wakeMs)) {
+    if (header != null && log.putAway(header, wakeMs, outcome)) {
       shard.host().stats().add(HostStats.Event.TASK_PUT_AWAY);
     } else {
       log.renew();
     }
-    closer.sleep(Math.max(1, leftMs(wakeMs)));
+    closer.sleep(Cause.IDLE);
   }
 
   void rejected(Send letter, boolean failed) {

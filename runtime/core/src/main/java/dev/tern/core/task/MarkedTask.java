@@ -4,8 +4,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A task that has a mark, and how its runs have fared in this epoch. */
 final class MarkedTask {
-  private static final long FIRST_PAUSE_MS = 1000;
-  private static final long LONGEST_PAUSE_MS = 30_000;
+  static final long FIRST_PAUSE_MS = 1000;
+  static final long LONGEST_PAUSE_MS = 30_000;
   private static final long LONGEST_PAUSE_OF_STUCK_MS = 5 * 60_000;
 
   /** One fault may be chance, such as a pause of the process or a host of the last build. */
@@ -20,13 +20,11 @@ final class MarkedTask {
       "its host has ended during its blocking work again and again, and that work may be why";
 
   final LoggedFailures failures = new LoggedFailures();
+  final RunSchedule.Slot slot = new RunSchedule.Slot();
   TaskMark mark;
 
-  /** Whether a timer or a queue holds it for its next run. */
-  boolean scheduled;
-
-  /** When that timer runs out, on the loop's clock. */
-  long scheduledForMs;
+  /** Null until the task has work. */
+  @Nullable StartedWork work;
 
   private long pauseMs = FIRST_PAUSE_MS;
   private int faults;
@@ -46,7 +44,7 @@ final class MarkedTask {
       faults = 0;
     } else if (ofShard) {
       switch (ending.cause()) {
-        case WAITING -> faults = trouble() == null ? 0 : faults;
+        case IDLE, WAITING -> faults = trouble() == null ? 0 : faults;
         case FAULT -> {
           faults++;
           lastFault = ending.reason();

@@ -17,6 +17,9 @@ final class OpenCalls {
   /** Whether a call that has had its last answer may have changed something. */
   private boolean hasActed;
 
+  /** A task that has slept has left its caller, and a new one would sleep again. */
+  private boolean hasSlept;
+
   /** Spares a task with no work a search. */
   private boolean hasHadWork;
 
@@ -45,6 +48,7 @@ final class OpenCalls {
     call.heardTentative |= call.tentative;
     if (!call.tentative) {
       byNumber.remove(call.number);
+      hasSlept |= call.wakeMs > TaskCall.AT_ONCE;
       hasActed |= call.mayHaveActedBy(answer);
       hasUnloggedResult |= call.kind == Kind.BLOCKING && BlockingCall.isUnlogged(answer);
     }
@@ -67,7 +71,7 @@ final class OpenCalls {
 
   /** Whether nothing has changed or will, and a new task could submit these updates anew. */
   boolean areWhollyLost() {
-    return !hasActed && !any(it -> !it.isLost() || it.hasOwnKey);
+    return !hasActed && !hasSlept && !any(it -> !it.isLost() || it.hasOwnKey);
   }
 
   boolean hasWork() {
@@ -90,7 +94,7 @@ final class OpenCalls {
 
   /** Whether each call is a sleep, or that of a task which has said that it sleeps. */
   boolean areAllAsleep() {
-    return !any(it -> !it.isSleep() && !UnfinishedTaskAnswers.ASLEEP.equals(it.failure));
+    return !any(it -> !it.isSleep() && !AsleepAnswer.isOne(it.failure));
   }
 
   /** When the first sleep ends, if the code waits for nothing else. Otherwise at once. */

@@ -15,9 +15,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.ToIntFunction;
 
 /**
- * A task with its whole log, as it sleeps in its actor's header, or as a letter starts it. *
+ * A task with its whole log, as it sleeps in its actor's header, or as a letter starts it.
  *
  * @param records of the log, by their ids
  */
@@ -74,15 +75,11 @@ record PackedTask(TaskMark mark, Map<CallId, StoredOutcome> records) {
     return out.toBytes();
   }
 
-  /**
-   * Adds the log to the open batch, as if it had just been written. A restore took back nothing of
-   * a task that slept through it, just as of a reminder that was not yet due.
-   */
-  void unpack(Shard shard, long lateMs, boolean mayHaveWoken, TaskStarter.Records into) {
-    int era = shard.host().cluster().topology().era();
+  /** Adds the log to the open batch, as if each record had just been written in some era. */
+  void unpack(
+      Shard shard, long lateMs, ToIntFunction<StoredOutcome> eraOf, TaskStarter.Records into) {
     records.forEach(
-        (id, it) ->
-            into.keepForTask(id, renewed(shard, it, mayHaveWoken ? it.era() : era, lateMs / 1000)));
+        (id, it) -> into.keepForTask(id, renewed(shard, it, eraOf.applyAsInt(it), lateMs / 1000)));
   }
 
   /** A loss that was accepted in the last {@code lateS} may have taken what the task did next. */

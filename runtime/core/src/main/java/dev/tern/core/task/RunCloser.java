@@ -1,6 +1,7 @@
 package dev.tern.core.task;
 
 import dev.tern.api.spi.Answer;
+import dev.tern.core.Check;
 import dev.tern.core.shard.CallAttempt;
 import dev.tern.core.shard.HostStats;
 import dev.tern.core.task.RunEnding.Cause;
@@ -8,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,17 +21,24 @@ final class RunCloser {
   private final HostStats stats;
   private final TaskLog log;
   private final StepWriter nextStep;
+  private final ToLongFunction<Cause> dueInMs;
   private final Consumer<RunEnding> onEnd;
   private final List<CallAttempt> attempts = new ArrayList<>(1);
   private @Nullable CallAttempt latest;
   private boolean closed;
   private boolean hasAnsweredAhead;
-  private long sleepMs;
 
-  RunCloser(HostStats stats, TaskLog log, StepWriter nextStep, Consumer<RunEnding> onEnd) {
+  /** {@code dueInMs} is as in the {@link RunEnding}. */
+  RunCloser(
+      HostStats stats,
+      TaskLog log,
+      StepWriter nextStep,
+      ToLongFunction<Cause> dueInMs,
+      Consumer<RunEnding> onEnd) {
     this.stats = stats;
     this.log = log;
     this.nextStep = nextStep;
+    this.dueInMs = dueInMs;
     this.onEnd = onEnd;
   }
 
@@ -67,10 +76,10 @@ final class RunCloser {
     close(it -> it.answerAfterCommit(answer), causeOf(answer), reasonOf(answer));
   }
 
-  /** For a task whose log holds all that it has done, and that has nothing to do for so long. */
-  void sleep(long forMs) {
-    sleepMs = forMs;
-    answer(UnfinishedTaskAnswers.ASLEEP, Cause.WAITING, "");
+  /** For a task that waits only for its own sleeps, or for tasks that sleep. */
+  void sleep(Cause cause) {
+    long wakesInMs = dueInMs.applyAsLong(cause);
+    close(it -> it.answer(AsleepAnswer.to(it.call(), wakesInMs)), cause, "");
   }
 
   /** Whether a caller still waits for the outcome, or has had it. */
@@ -106,7 +115,10 @@ final class RunCloser {
   private void close(Consumer<CallAttempt> tell, Cause cause, String reason) {
     if (!closed) {
       closed = true;
-      onEnd.accept(new RunEnding(cause, reason, nextStep.hasProgressed() || sleepMs > 0, sleepMs));
+      boolean progressed = nextStep.hasProgressed() || cause == Cause.IDLE;
+      long inMs = dueInMs.applyAsLong(cause);
+      Check.that(cause != Cause.IDLE || inMs != RunEnding.NEVER, "a task would sleep for ever");
+      onEnd.accept(new RunEnding(cause, reason, progressed, inMs));
       attempts.forEach(tell);
       log.release();
     }

@@ -14,6 +14,7 @@ import dev.tern.core.shard.ShardClock;
 import dev.tern.core.shard.StoredOutcome;
 import dev.tern.core.shard.TaskKeyStamp;
 import dev.tern.core.shard.TaskStorage;
+import dev.tern.core.state.LiveState;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -37,6 +38,9 @@ final class RunningTasks {
       new Answer.Refused(
           Answer.Cause.OVERLOADED,
           "the actor or its host has too many unfinished tasks; try again later, or see 'tern tasks list'");
+
+  private static final Answer TOO_MANY_RUNS =
+      new Answer.Refused(Answer.Cause.OVERLOADED, "this host is running too many tasks; slow down");
 
   /** Hears of each run that leaves its task with a mark. */
   interface Listener {
@@ -105,13 +109,11 @@ final class RunningTasks {
       return;
     }
     boolean nested = TaskKeyStamp.dayOfCallingTask(call).isPresent();
-    if (!marks.haveRoomFor(name, call.method(), nested)) {
-      attempt.answer(TOO_MANY);
-      return;
-    }
-    // The runs that take the room may be waiting for a nested one.
-    if (!nested && !haveRoom()) {
-      attempt.refuse(Answer.Cause.OVERLOADED, "this host is running too many tasks; slow down");
+    boolean isMarked = marks.get(name) != null;
+    Answer noRoom = lackOfRoom(call, isMarked, nested);
+    // A repeat of a task that sleeps or has ended needs no room, and only its records tell.
+    if (noRoom != null && (isMarked || !(call.id().named() || call.repeated()) || isSwamped())) {
+      attempt.answer(noRoom);
       return;
     }
     // An answer of doubt would make every later attempt a repeat, which could then never run.
@@ -122,9 +124,10 @@ final class RunningTasks {
       return;
     }
     TaskStorage records = storage.get();
-    if (records.sleeper(call.id()) != null) {
+    if (records.sleeper(call.id()) instanceof byte[] sleeper) {
       records.release();
-      attempt.answer(UnfinishedTaskAnswers.ASLEEP);
+      attempt.expose();
+      attempt.answerAfterCommit(Sleeper.of(sleeper).answerTo(call, shard));
       return;
     }
     // A first attempt that was held up does not know of its retry, which may have run and been
@@ -137,7 +140,20 @@ final class RunningTasks {
       return;
     }
     TaskLog log = new TaskLog(shard, records, marks, name, attempt);
-    add(name, attempt, log).start(actorDeleted);
+    add(name, attempt, log).start(actorDeleted ? LiveState.WAS_DELETED : noRoom);
+  }
+
+  /** The tasks and runs that take the room may be waiting for a nested one. */
+  private @Nullable Answer lackOfRoom(CallMessage.Call call, boolean isMarked, boolean nested) {
+    if (!isMarked && !marks.haveRoomForNew(call.actor(), call.method(), nested)) {
+      return TOO_MANY;
+    }
+    return nested || haveRoom() ? null : TOO_MANY_RUNS;
+  }
+
+  /** The runs that only look for records have half of the room again. */
+  private boolean isSwamped() {
+    return budget().usedBytes() > budget().mostBytes() / 2 * 3;
   }
 
   /** Runs a marked task for no caller, unless a run is under way. */
@@ -147,7 +163,7 @@ final class RunningTasks {
       return;
     }
     shard.host().stats().add(HostStats.Event.TASK_RUN_BY_SHARD);
-    add(name, unheard, TaskLog.ofMarked(shard, storage, marks, name, unheard)).start(false);
+    add(name, unheard, TaskLog.ofMarked(shard, storage, marks, name, unheard)).start(null);
   }
 
   void abandon(TaskName name) {

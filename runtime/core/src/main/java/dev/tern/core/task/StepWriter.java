@@ -75,7 +75,9 @@ final class StepWriter {
     heard.add(new Told(call.number, answer, call.resultMark));
     // A later run would find that the time of such a read is up.
     boolean isDated = call.kind == Kind.READ && call.isTimed() && call.number < loggedCalls;
-    withOutcome.set(call.number, call.logged || isDated);
+    // And it would hear what has come since ahead of a sleep that is over.
+    boolean hasWoken = call.wakeMs > TaskCall.AT_ONCE && call.number < loggedCalls;
+    withOutcome.set(call.number, call.logged || isDated || hasWoken);
     mustWrite |= call.kind == Kind.BLOCKING || isDated;
   }
 

@@ -1,8 +1,6 @@
 package dev.tern.core.task;
 
 import dev.tern.core.ActorId;
-import dev.tern.core.CallId;
-import java.util.HexFormat;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +22,7 @@ public record StuckTask(
   static StuckTask of(MarkedTask task) {
     TaskMark mark = task.mark;
     return new StuckTask(
-        HexFormat.of().toHexDigits(CallId.digestOf(mark.withUnendedWork(0).toBytes()).client()),
+        mark.id(),
         mark.name().actor(),
         mark.method(),
         mark.arguments(),

@@ -3,8 +3,8 @@ package dev.tern.core.task;
 import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.Answer;
 import dev.tern.core.ActorId;
-import dev.tern.core.CallId;
 import dev.tern.core.caller.Caller;
+import dev.tern.core.directory.Topology;
 import dev.tern.core.ownership.ResidentTasks;
 import dev.tern.core.schema.Catalog;
 import dev.tern.core.shard.CallAttempt;
@@ -12,9 +12,7 @@ import dev.tern.core.shard.HostStats;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.TaskStorage;
 import dev.tern.core.state.Effect;
-import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Queue;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -30,15 +28,8 @@ import org.slf4j.LoggerFactory;
 public final class TaskFinisher implements ResidentTasks {
   private static final Logger LOG = LoggerFactory.getLogger(TaskFinisher.class);
 
-  /** A long cut leaves many tasks waiting, and their runs must not crowd out new calls. */
-  private static final int RUNS_A_TURN = 8;
-
-  private static final long TURN_EVERY_MS = 100;
-
   /** A task that sleeps with its mark must renew its log. */
   private static final long LONGEST_SLEEP_MS = 86_400_000;
-
-  private static final long LOOK_EVERY_MS = 5000;
 
   private static final String METHOD_MISSING =
       "this build lacks the task's type or method; deploy one that has it";
@@ -48,8 +39,7 @@ public final class TaskFinisher implements ResidentTasks {
   private final TaskMarks marks;
   private final RunningTasks running;
   private final BiConsumer<ActorId, Consumer<TaskStorage>> storageOfResident;
-  private final Queue<MarkedTask> due = new ArrayDeque<>(0);
-  private boolean turnScheduled;
+  private final RunSchedule schedule;
 
   /** {@code storageOfResident} gives the storage of an actor that has marks here. */
   public TaskFinisher(
@@ -63,6 +53,7 @@ public final class TaskFinisher implements ResidentTasks {
     this.storageOfResident = storageOfResident;
     this.marks = new TaskMarks(shard);
     this.running = new RunningTasks(shard, caller, relays, catalog, marks, this::ended);
+    this.schedule = new RunSchedule(shard, this::isMarked, this::shardIsFit, this::findStorage);
   }
 
   @Override
@@ -85,30 +76,52 @@ public final class TaskFinisher implements ResidentTasks {
 
   @Override
   public boolean haveRoomFor(ActorId actor, int method) {
-    return marks.haveRoomFor(new TaskName(actor, 0, CallId.NONE), method, false);
+    return marks.haveRoomForNew(actor, method, false);
+  }
+
+  @Override
+  public boolean areSleepersHeld() {
+    return marks.isReserveFull();
+  }
+
+  /** The tasks that fill the room may be waiting for an awaited one. */
+  @Override
+  public boolean isHeld(byte[] packed) {
+    return areSleepersHeld() && !Sleeper.of(packed).task().mark().isAwaited();
   }
 
   @Override
   public void start(Effect.Send letter, Records records) {
     count(HostStats.Event.TASK_STARTED_BY_LETTER);
-    takeUp(PackedTask.startedBy(letter, shard, records.location().generation()), 0, false, records);
+    PackedTask task = PackedTask.startedBy(letter, shard, records.location().generation());
+    task.unpack(shard, 0, _ -> shard.host().cluster().topology().era(), records);
+    takeUp(task.mark());
   }
 
   @Override
   public void wake(byte[] packed, long lateMs, boolean mayHaveWoken, Records records) {
     count(HostStats.Event.TASK_WOKEN);
-    takeUp(PackedTask.of(packed), lateMs, mayHaveWoken, records);
+    Sleeper sleeper = Sleeper.of(packed);
+    Topology now = shard.host().cluster().topology();
+    int actorsEra = records.location().era();
+    sleeper
+        .task()
+        .unpack(
+            shard,
+            lateMs,
+            it -> mayHaveWoken ? it.era() : sleeper.eraOf(it, now, actorsEra),
+            records);
+    takeUp(sleeper.task().mark());
   }
 
   /** Its first run does not queue behind retries, unless the host is short of room. */
-  private void takeUp(PackedTask packed, long lateMs, boolean mayHaveWoken, Records records) {
-    packed.unpack(shard, lateMs, mayHaveWoken, records);
-    MarkedTask task = marks.put(packed.mark());
+  private void takeUp(TaskMark mark) {
+    MarkedTask task = marks.put(mark);
     shard.schedule(
         0,
         () -> {
           if (!shardIsFit()) {
-            schedule(task, 0);
+            schedule.add(task, 0);
           } else if (isMarked(task)) {
             findStorage(task);
           }
@@ -120,7 +133,7 @@ public final class TaskFinisher implements ResidentTasks {
     if (TaskMark.isOne(entry)) {
       MarkedTask task = marks.restore(TaskMark.of(entry));
       long pauseMs = task.restored();
-      schedule(task, pauseMs == 0 ? 0 : spread(pauseMs));
+      schedule.add(task, pauseMs == 0 ? 0 : spread(pauseMs));
       list(task);
     }
     return TaskMark.isOne(entry);
@@ -134,7 +147,7 @@ public final class TaskFinisher implements ResidentTasks {
           mark.name().region() == 0
               ? HostStats.Event.TASK_HANDED_OVER
               : HostStats.Event.TASK_INHERITED);
-      schedule(marks.put(mark.withUnendedWork(0)), 0);
+      schedule.add(marks.put(mark.withUnendedWork(0)), 0);
     }
     return TaskMark.isOne(entry);
   }
@@ -158,12 +171,7 @@ public final class TaskFinisher implements ResidentTasks {
   }
 
   public long nextRunInMs() {
-    long nowMs = shard.host().loop().millis();
-    return marks
-        .all()
-        .mapToLong(it -> it.scheduled ? it.scheduledForMs - nowMs : 0)
-        .min()
-        .orElse(Long.MAX_VALUE);
+    return marks.all().mapToLong(schedule::leftMs).min().orElse(Long.MAX_VALUE);
   }
 
   public int stuckCount() {
@@ -182,51 +190,25 @@ public final class TaskFinisher implements ResidentTasks {
         .map(it -> StuckTask.of(it).withoutCall());
   }
 
-  /** Stops trying a stuck task, as of the open batch. Returns null if there is none of this id. */
+  /**
+   * Stops trying a task that is listed, or that an erasure has named, as of the open batch. Returns
+   * null if there is none of this id.
+   */
   public @Nullable StuckTask drop(String id) {
-    for (MarkedTask task : marks.stuck()) {
-      StuckTask listed = StuckTask.of(task);
-      if (listed.id().equals(id)) {
-        marks.delete(task.mark.name());
-        running.abandon(task.mark.name());
-        return listed;
-      }
+    MarkedTask task = marks.all().filter(it -> it.mark.id().equals(id)).findAny().orElse(null);
+    if (task == null) {
+      return null;
     }
-    return null;
+    marks.delete(task.mark.name());
+    running.abandon(task.mark.name());
+    return StuckTask.of(task);
   }
 
   private void ended(MarkedTask task, RunEnding ending, boolean ofShard) {
     task.ended(ending, ofShard);
     list(task);
-    if (ending.sleepMs() > 0) {
-      sleep(task, wallMs() + Math.min(ending.sleepMs(), LONGEST_SLEEP_MS), LONGEST_SLEEP_MS);
-    } else {
-      postpone(task);
-    }
-  }
-
-  /**
-   * The region's clock may step, so it is looked at now and then, though for {@code mostMs} only.
-   */
-  private void sleep(MarkedTask task, long wakeMs, long mostMs) {
-    long leftMs = Math.clamp(wakeMs - wallMs(), 0, mostMs);
-    if (leftMs <= LOOK_EVERY_MS) {
-      schedule(task, leftMs);
-    } else if (!task.scheduled && isMarked(task)) {
-      long endMs = shard.host().loop().millis() + mostMs;
-      task.scheduled = true;
-      task.scheduledForMs = shard.host().loop().millis() + leftMs;
-      shard.schedule(
-          LOOK_EVERY_MS,
-          () -> {
-            task.scheduled = false;
-            sleep(task, wakeMs, Math.max(0, endMs - shard.host().loop().millis()));
-          });
-    }
-  }
-
-  private long wallMs() {
-    return shard.host().regionClock().nowMs();
+    boolean isIdle = ending.cause() == RunEnding.Cause.IDLE;
+    schedule.add(task, isIdle ? LONGEST_SLEEP_MS : spread(task.pauseMs()), ending.dueInMs());
   }
 
   private void list(MarkedTask task) {
@@ -241,43 +223,9 @@ public final class TaskFinisher implements ResidentTasks {
     }
   }
 
-  private void postpone(MarkedTask task) {
-    schedule(task, spread(task.pauseMs()));
-  }
-
   /** Tasks that one fault has stopped come back at different times. */
   private long spread(long pauseMs) {
     return shard.host().loop().random().nextLong(pauseMs / 2, pauseMs);
-  }
-
-  private void schedule(MarkedTask task, long delayMs) {
-    if (!task.scheduled) {
-      task.scheduled = true;
-      task.scheduledForMs = shard.host().loop().millis() + delayMs;
-      shard.schedule(
-          delayMs,
-          () -> {
-            due.add(task);
-            if (!turnScheduled) {
-              runSome();
-            }
-          });
-    }
-  }
-
-  private void runSome() {
-    turnScheduled = !due.isEmpty();
-    if (turnScheduled) {
-      shard.schedule(TURN_EVERY_MS, this::runSome);
-    }
-    for (int runs = 0; runs < RUNS_A_TURN && !due.isEmpty() && shardIsFit(); ) {
-      MarkedTask task = due.remove();
-      task.scheduled = false;
-      if (isMarked(task)) {
-        runs++;
-        findStorage(task);
-      }
-    }
   }
 
   private boolean shardIsFit() {
@@ -307,11 +255,15 @@ public final class TaskFinisher implements ResidentTasks {
     } else if (!storage.isCurrent()) {
       // The mark is on its way to another region, and may yet come back.
       storage.release();
-      postpone(task);
+      schedule.add(task, spread(task.pauseMs()));
+    } else if (storage.sleeper(task.mark.name().id()) != null) {
+      // It fell asleep while its mark was still being read.
+      storage.release();
+      marks.delete(task.mark.name());
     } else if (method == null || method.kind() != ActorMethod.Kind.TASK || arguments == null) {
       storage.release();
       String reason = arguments == null ? UnfinishedTaskAnswers.LOG_GONE.reason() : METHOD_MISSING;
-      ended(task, new RunEnding(RunEnding.Cause.FAULT, reason, false, 0), true);
+      ended(task, new RunEnding(RunEnding.Cause.FAULT, reason, false, RunEnding.NEVER), true);
     } else {
       CallAttempt unheard = new CallAttempt(task.mark.toCall(arguments), method, _ -> false, null);
       unheard.enter(shard);

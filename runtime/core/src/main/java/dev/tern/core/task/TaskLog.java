@@ -84,9 +84,6 @@ final class TaskLog {
   /** Whether the shard has started this run by itself. */
   private boolean noCaller;
 
-  /** Whether this run is counted in its mark's {@link TaskMark#unendedWork}. */
-  private boolean working;
-
   /** Whether the last entry is an amendment of this generation, which the next one replaces. */
   private boolean amending;
 
@@ -135,10 +132,14 @@ final class TaskLog {
   /**
    * Moves the task into its actor's header, or returns false if that has no room. It must have no
    * call open but sleeps.
+   *
+   * @param outcome what its callers have been told, if anything
    */
-  boolean putAway(TaskStorage.Header header, long wakeMs) {
+  boolean putAway(TaskStorage.Header header, long wakeMs, @Nullable Answer outcome) {
     PackedTask packed = packed();
-    if (!header.keepAsleep(call.id(), call.method(), wakeMs, packed.toBytes())) {
+    StoredOutcome given = outcome == null ? null : recordOf(outcome, Term.LASTING);
+    byte[] sleeper = Sleeper.fallingAsleep(shard, packed, wakeMs, given).toBytes();
+    if (!header.keepAsleep(call.id(), call.method(), wakeMs, sleeper)) {
       return false;
     }
     unmark();
@@ -282,11 +283,35 @@ final class TaskLog {
    * work from ending its node, so the next host must be wary of it.
    */
   void noteWork(boolean underWay) {
-    if (underWay != working && storage.isCurrent() && marks.get(name) instanceof MarkedTask task) {
-      working = underWay;
+    if (storage.isCurrent()
+        && marks.get(name) instanceof MarkedTask task
+        && underWay != (task.work != null && task.work.isInMark)) {
+      work().isInMark = underWay;
       // A caller may retry at any rate, and so meet every crash of a troubled region.
       int runs = Math.max(1, task.mark.unendedWork() + (noCaller ? 1 : 0));
       marks.setUnendedWork(task, underWay ? runs : 0);
+    }
+  }
+
+  /** It lasts as long as the task's mark. */
+  StartedWork work() {
+    if (!(marks.get(name) instanceof MarkedTask task)) {
+      return new StartedWork();
+    }
+    task.work = task.work != null ? task.work : new StartedWork();
+    return task.work;
+  }
+
+  boolean hasWorkUnderWay() {
+    return marks.get(name) instanceof MarkedTask task
+        && task.work != null
+        && task.work.anyUnderWay(shard.host().loop().millis());
+  }
+
+  /** Call this when the log holds all that the code has been told. */
+  void forgetEndedWork(OpenCalls open) {
+    if (marks.get(name) instanceof MarkedTask task && task.work != null) {
+      task.work.keepOnly(open);
     }
   }
 
@@ -334,7 +359,7 @@ final class TaskLog {
   }
 
   void release() {
-    noteWork(false);
+    noteWork(hasWorkUnderWay());
     outcomePlace.close();
     storage.release();
   }

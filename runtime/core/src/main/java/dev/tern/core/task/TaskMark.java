@@ -7,6 +7,7 @@ import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
 import dev.tern.core.call.CallMessage;
+import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +51,16 @@ public record TaskMark(
         in.readLong(),
         in.readBoolean() ? in.readBytes() : null,
         in.readVarInt());
+  }
+
+  /** As an operator names the task. It is the same on every host and in every region. */
+  public String id() {
+    return HexFormat.of().toHexDigits(CallId.digestOf(withUnendedWork(0).toBytes()).client());
+  }
+
+  /** Whether another task waits for this one's outcome. */
+  boolean isAwaited() {
+    return name.id().awaited() || (name.id().named() && floor != 0);
   }
 
   TaskMark withUnendedWork(int runs) {

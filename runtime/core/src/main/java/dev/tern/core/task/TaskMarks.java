@@ -51,15 +51,21 @@ final class TaskMarks {
   }
 
   /** A {@code nested} task has more room, since those that fill it may be waiting for this one. */
-  boolean haveRoomFor(TaskName name, int method, boolean nested) {
-    long ofActorBytes = byActor.get(name.actor()) instanceof OfActor it ? it.weightBytes : 0;
-    if (get(name) != null || (nested && ofActorBytes < 2 * ROOM_BYTES)) {
+  boolean haveRoomForNew(ActorId actor, int method, boolean nested) {
+    long ofActorBytes = byActor.get(actor) instanceof OfActor it ? it.weightBytes : 0;
+    if (nested && ofActorBytes < 2 * ROOM_BYTES) {
       return true;
     }
     ByteBudget ofHost = shard.host().budgets().taskMarks();
     return !ofHost.exceeded()
-        && !crowdsOutOthers(new Method(name.actor().type(), method), ofHost)
+        && !crowdsOutOthers(new Method(actor.type(), method), ofHost)
         && ofActorBytes < (ofHost.halfUsed() ? MODEST_BYTES : ROOM_BYTES);
+  }
+
+  /** Tasks that wake have half of the room again, which no new task can take. */
+  boolean isReserveFull() {
+    ByteBudget ofHost = shard.host().budgets().taskMarks();
+    return ofHost.usedBytes() > ofHost.mostBytes() / 2 * 3;
   }
 
   /** The last eighth of the room is not for a method that has most of this shard's marks. */
@@ -85,7 +91,7 @@ final class TaskMarks {
   /** Adds a mark to the open batch. */
   MarkedTask put(TaskMark mark) {
     shard.put(mark.name().markKey(), mark.toBytes());
-    return restore(mark);
+    return add(mark);
   }
 
   /** Adds a task's new {@link TaskMark#unendedWork} to the open batch. */
@@ -96,8 +102,16 @@ final class TaskMarks {
 
   /** Takes up a mark that the store has. */
   MarkedTask restore(TaskMark mark) {
-    forget(mark.name());
+    // A caller's run may have begun while the mark was being read.
+    StartedWork work = get(mark.name()) instanceof MarkedTask it ? it.work : null;
+    MarkedTask task = add(mark);
+    task.work = work;
+    return task;
+  }
+
+  private MarkedTask add(TaskMark mark) {
     MarkedTask task = new MarkedTask(mark);
+    forget(mark.name());
     OfActor all = byActor.computeIfAbsent(mark.name().actor(), _ -> new OfActor());
     all.tasks.put(mark.name(), task);
     all.weightBytes += mark.weightBytes();

@@ -47,6 +47,9 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run, TimeLimits.Run {
   /** Any later, an update that another run of the task made may have been forgotten. */
   private static final long LONGEST_RUN_MS = 3 * 60_000;
 
+  /** A run that ends with something overdue may do so again, and must not spin. */
+  private static final long SHORTEST_PAUSE_MS = 250;
+
   private final Shard shard;
   private final CallAttempt first;
   private final ActorType<?> type;
@@ -94,8 +97,9 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run, TimeLimits.Run {
     this.nextStep = new StepWriter(log, code, exposures, releases);
     PacedAnswers turns = new PacedAnswers(shard, attempt);
     this.sender = new TaskSender(shard, turns, log, exposures, relays, this);
-    this.limits = new TimeLimits(shard, turns, this);
-    this.closer = new RunCloser(shard.host().stats(), log, nextStep, onEnd);
+    StalledCalls stalled = new StalledCalls(shard.host().loop(), open, sender::send);
+    this.limits = new TimeLimits(shard, turns, stalled, this);
+    this.closer = new RunCloser(shard.host().stats(), log, nextStep, this::dueInMs, onEnd);
     this.header = new HeaderTurns(shard, log, closer, this::advance);
     this.replay = new TaskReplay(shard, log, code, open, nextStep, exposures, closer, this);
   }
@@ -112,7 +116,8 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run, TimeLimits.Run {
     return log.isCurrent();
   }
 
-  void start(boolean actorDeleted) {
+  /** {@code ifNew} is what keeps the task from beginning, should its log show that it has not. */
+  void start(@Nullable Answer ifNew) {
     count(HostStats.Event.TASK);
     join(first);
     log.load(
@@ -121,8 +126,10 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run, TimeLimits.Run {
           if (outcome != null) {
             count(HostStats.Event.CALL_REPEATED);
             closer.answerAfterCommit(outcome);
-          } else if (actorDeleted && log.earlier().isEmpty()) {
-            closer.answerAfterCommit(LiveState.WAS_DELETED);
+          } else if (ifNew instanceof Answer.Refused && log.earlier().isEmpty()) {
+            closer.refuse(ifNew);
+          } else if (ifNew != null && log.earlier().isEmpty()) {
+            closer.answerAfterCommit(ifNew);
           } else if (!closer.closed()) {
             shard.host().slowCalls().pace(first, mayRun -> shard.run(() -> begin(mayRun)));
           }
@@ -171,6 +178,19 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run, TimeLimits.Run {
           Cause.FAULT,
           "a run got no further in three minutes; see its blocking work and futures");
     }
+  }
+
+  /**
+   * How soon the next run must begin, if this one ends now. One that fails ahead of what is due
+   * brings no other forward, since that would fail too.
+   */
+  private long dueInMs(Cause cause) {
+    boolean mayRepeat = cause == Cause.FAULT && !overdue();
+    if (!mayRepeat && (log.hasWorkUnderWay() || (overdue() && cause == Cause.WAITING))) {
+      return SHORTEST_PAUSE_MS;
+    }
+    long inMs = phase instanceof Halted ? RunEnding.NEVER : limits.dueInMs();
+    return mayRepeat && inMs <= 0 ? RunEnding.NEVER : Math.max(inMs, SHORTEST_PAUSE_MS);
   }
 
   private void run() {
@@ -230,13 +250,9 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run, TimeLimits.Run {
     if (leftOut != null) {
       nextStep.retract(leftOut);
     }
-    open.all().stream().filter(TaskCall::isTimed).forEach(limits::resume);
-    open.all().stream().filter(TaskCall::isSleep).forEach(limits::wake);
-    List<TaskCall> unsent =
-        open.all().stream()
-            .filter(it -> it.underWay() && (it.logged || it.kind == Kind.READ))
-            .filter(it -> it.updates() || !limits.isOverdue(it))
-            .toList();
+    log.forgetEndedWork(open);
+    List<TaskCall> unsent = open.all().stream().filter(this::isSentOnResuming).toList();
+    open.all().forEach(it -> limits.resume(it, isSentOnResuming(it)));
     if (log.earlier().isEmpty()) {
       unsent.forEach(sender::send);
     } else {
@@ -254,6 +270,15 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run, TimeLimits.Run {
                 (value, failure) ->
                     shard.host().loop().execute(() -> shard.run(() -> returned(value, failure))));
     advance();
+  }
+
+  /** Work whose time is up is not started, but may have ended in time. */
+  private boolean isSentOnResuming(TaskCall call) {
+    return call.underWay()
+        && (call.logged || (call.kind == Kind.READ && !call.isSleep()))
+        && (call.kind != Kind.BLOCKING
+            || !limits.isOverdue(call)
+            || log.work().has(call, shard.host().loop().millis()));
   }
 
   /** A restore takes versions back, and they are then used again for other states. */
@@ -295,6 +320,7 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run, TimeLimits.Run {
    */
   @Override
   public void answered(TaskCall call, Answer answer) {
+    limits.answered(call);
     if (closer.closed() || open.get(call.number) == null || call.awaitsVerdictAfter(answer)) {
       releases.heard(call, answer);
       return;
@@ -311,19 +337,27 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run, TimeLimits.Run {
 
   private void failed(TaskCall call, Answer answer) {
     call.failWith(answer);
-    if (call.state == State.FAILED && awaits(call)) {
-      if (call.isTimed()) {
-        limits.failed(call);
-        nextStep.keepTimeOf(call);
-      } else if (call.isLost() && call.renewsIfLost) {
-        nextStep.retract(call);
-      }
+    if (!awaits(call)) {
+      return;
+    }
+    if (call.state == State.FAILED && call.isTimed()) {
+      limits.failed(call);
+      nextStep.keepTimeOf(call);
+    } else if (!call.isLost()) {
+      limits.stalled(call, answer);
+    } else if (call.renewsIfLost) {
+      nextStep.retract(call);
     }
   }
 
   @Override
+  public boolean listens() {
+    return !closer.closed() && !(phase instanceof Halted);
+  }
+
+  @Override
   public boolean awaits(TaskCall call) {
-    return !closer.closed() && !(phase instanceof Halted) && open.get(call.number) != null;
+    return listens() && open.get(call.number) != null;
   }
 
   @Override
@@ -363,6 +397,7 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run, TimeLimits.Run {
   public void tell(TaskCall call, Answer answer) {
     releases.heard(call, answer);
     open.heard(call, answer);
+    limits.ended(call);
     if (phase instanceof Halted) {
       return;
     }
@@ -446,13 +481,15 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run, TimeLimits.Run {
     if (nextStep.isDue()) {
       logStep();
     } else if (open.areAllHeldUp()) {
-      heldUp();
+      if (!limits.isDueSoon()) {
+        heldUp();
+      }
     } else if (header.isFarOff(open.idleUntilMs()) && !open.hasUnloggedResult()) {
       nextStep.keepAnswers();
       if (nextStep.isDue()) {
         advanceSoon();
       } else if (log.isCurrent()) {
-        header.sleepUntil(open.idleUntilMs());
+        header.sleepUntil(open.idleUntilMs(), outcomeAhead());
       } else {
         abandon();
       }
@@ -468,6 +505,13 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run, TimeLimits.Run {
       }
     }
     goOn();
+  }
+
+  /** What callers are told though work is still to come, given that only sleeps are open. */
+  private @Nullable Answer outcomeAhead() {
+    return phase instanceof Returned(Answer outcome) && !log.isAwaited()
+        ? code.withVersions(outcome)
+        : null;
   }
 
   /** True for the turn before {@link #returned} hears how. */
@@ -497,6 +541,9 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run, TimeLimits.Run {
     if (shard.batchFull() || header.isAtHand()) {
       shard.afterCommit(this::advanceSoon);
     } else if (nextStep.write() instanceof List<TaskCall> logged) {
+      if (!nextStep.isDue()) {
+        log.forgetEndedWork(open);
+      }
       noteWork();
       sender.sendAfterStep(logged, closer.latest());
       advanceSoon();
@@ -520,7 +567,7 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run, TimeLimits.Run {
       // To wait for a sleeper is to sleep, and so it is for a task that awaits this one.
       saveProgress();
       log.renew();
-      closer.answer(UnfinishedTaskAnswers.ASLEEP, Cause.WAITING, "");
+      closer.sleep(Cause.WAITING);
     } else if (open.worstFailure() instanceof TaskCall failed) {
       saveProgress();
       closer.answer(failed.whyHeldUp(), failed.trouble());
@@ -540,6 +587,7 @@ final class TaskRun implements TaskSender.Run, TaskReplay.Run, TimeLimits.Run {
 
   private void finish(Answer outcome) {
     Check.that(nextStep.calls().isEmpty(), "a task ends with calls that are not in its log");
+    Check.that(!open.hasWorkUnderWay(), "a task ends with work under way");
     Send returned = isFailure(outcome) ? log.letter() : null;
     if (returned != null && !header.isAtHand() && log.isCurrent()) {
       header.await();

@@ -66,6 +66,8 @@ final class TaskSender {
                 });
     if (call.regional != null && topology.successor(exposures.regionOf(call)) != sent.region()) {
       relays.send(topology.successor(exposures.regionOf(call)), call.relayed(), listener);
+    } else if (call.kind == TaskCall.Kind.BLOCKING) {
+      log.work().send(call, shard.host().loop(), listener);
     } else {
       call.sender.accept(listener);
     }

@@ -1,6 +1,7 @@
 package dev.tern.core.task;
 
 import dev.tern.api.spi.Answer;
+import dev.tern.core.Check;
 import dev.tern.core.cluster.RegionClock;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.task.TaskCall.State;
@@ -9,8 +10,11 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * Times those calls of one run that the code made {@linkplain dev.tern.api.TaskContext#within
- * within} a limit. Their failures do not end the run: each is tried again, ever less often, until
+ * Alone tells one run the time: it ends sleeps, and times out the calls that the code made
+ * {@linkplain dev.tern.api.TaskContext#within within} a limit. Those that are due are told earliest
+ * first, and after any answer that one more try brings, for it may have been ready before them.
+ *
+ * <p>A failure under a limit does not end the run: the call is tried again, ever less often, until
  * its time is up. The time counts from the step that holds the call, so no crash starts it afresh.
  */
 final class TimeLimits {
@@ -20,14 +24,20 @@ final class TimeLimits {
   /** A timer cannot be cancelled, and must not keep an ended run in memory for long. */
   private static final long LONGEST_TIMER_MS = 1000;
 
-  /** An earlier run may have had a read's answer in time, and ended before it could log that. */
-  private static final long LAST_TRY_MS = 2000;
+  /** A run that is held up lasts until what is due so soon, since the next would begin at once. */
+  private static final long SOON_MS = 1000;
+
+  /** After so long, what else is due awaits its turn as any answer does. */
+  private static final long SLICE_NANOS = 2_000_000;
 
   /** A host sees a step within a few heartbeats. It is well below the length of a run. */
   private static final long LONGEST_DOUBT_MS = RegionClock.SETTLES_MS + 5000;
 
   /** The run whose calls these are. */
   interface Run {
+    /** Whether the code is still told anything. */
+    boolean listens();
+
     /** Whether the code still waits to hear of this call. */
     boolean awaits(TaskCall call);
 
@@ -45,10 +55,23 @@ final class TimeLimits {
   /** Those that a replay has met since its last step. */
   private final List<TaskCall> undated = new ArrayList<>(0);
 
-  TimeLimits(Shard shard, PacedAnswers turns, Run run) {
+  private final DueTimes due;
+  private final StalledCalls stalled;
+
+  /** Whether an earlier run has logged any calls. */
+  private boolean resumes;
+
+  /** Since when something has been due without a break. */
+  private long dueSinceMs = RunEnding.NEVER;
+
+  private long timerMs = RunEnding.NEVER;
+
+  TimeLimits(Shard shard, PacedAnswers turns, StalledCalls stalled, Run run) {
     this.shard = shard;
     this.turns = turns;
+    this.stalled = stalled;
     this.run = run;
+    this.due = new DueTimes(shard);
   }
 
   void asked(TaskCall call, boolean inReplay) {
@@ -65,14 +88,21 @@ final class TimeLimits {
     long ageMs = Math.max(0, shard.clockS() - step.sent().sinceS() - 1) * 1000;
     undated.forEach(it -> it.askedMs = nowMs() - ageMs);
     undated.clear();
+    resumes = true;
   }
 
-  /** As {@link #watch}, for a call that is open when a replay ends. */
-  void resume(TaskCall call) {
-    if (call.kind == TaskCall.Kind.READ) {
-      call.askedMs += Math.max(0, Math.min(call.limitMs, LAST_TRY_MS) - leftMs(call));
+  /** Takes a call that is open when a replay ends, and says whether it is about to be sent. */
+  void resume(TaskCall call, boolean isSent) {
+    if (call.isSleep()) {
+      wake(call);
+      return;
     }
-    watch(call);
+    if (isSent && resumes) {
+      stalled.awaitRepeat(call);
+    }
+    if (call.isTimed()) {
+      watch(call);
+    }
   }
 
   /** Answers a sleep once the region's clock has come to its end, or a look at that clock. */
@@ -80,17 +110,100 @@ final class TimeLimits {
     if (sleep.wakeMs == TaskCall.AT_ONCE) {
       long askedMs = nowMs();
       when(sleep, askedMs, 0, () -> readClock(sleep, askedMs));
+    } else {
+      add(sleep);
+    }
+  }
+
+  /** Says that a try has had an answer of any kind. */
+  void answered(TaskCall call) {
+    stalled.answered(call);
+    if (dueSinceMs != RunEnding.NEVER) {
+      lookIn(0);
+    }
+  }
+
+  /** Says that the code has been told a call's last answer. */
+  void ended(TaskCall call) {
+    stalled.answered(call);
+    due.remove(call);
+  }
+
+  /** Takes a call that got no answer, and has no limit that could end it. */
+  void stalled(TaskCall call, Answer failure) {
+    stalled.add(call, failure);
+    lookIn(stalled.nextTryMs() - nowMs());
+  }
+
+  /** How soon a sleep or limit is due, or a task that the code awaits wakes. */
+  long dueInMs() {
+    return Math.min(due.firstInMs(), inMs(stalled.calleeWakesMs()));
+  }
+
+  boolean isDueSoon() {
+    return dueInMs() <= SOON_MS;
+  }
+
+  private void add(TaskCall call) {
+    due.add(call);
+    lookIn(due.leftMs(call));
+  }
+
+  private void lookIn(long inMs) {
+    long delayMs = Math.clamp(inMs, 0, LONGEST_TIMER_MS);
+    long atMs = nowMs() + delayMs;
+    if (inMs != RunEnding.NEVER && atMs < timerMs) {
+      timerMs = atMs;
+      shard.schedule(
+          delayMs,
+          () -> {
+            if (timerMs == atMs && run.listens()) {
+              turns.give(this::look);
+            }
+          });
+    }
+  }
+
+  private void look() {
+    timerMs = RunEnding.NEVER;
+    if (!run.listens()) {
       return;
     }
-    Runnable look =
-        () -> {
-          if (wallMs() < sleep.wakeMs) {
-            wake(sleep);
-          } else {
-            run.answered(sleep, TaskClock.answerAt(wallMs()));
-          }
-        };
-    when(sleep, nowMs(), Math.clamp(sleep.wakeMs - wallMs(), 0, LONGEST_TIMER_MS), look);
+    stalled.tryThoseDue();
+    long waitMs = 0;
+    if (due.firstInMs() <= 0) {
+      dueSinceMs = Math.min(dueSinceMs, nowMs());
+      stalled.tryOnceMore(dueSinceMs);
+      long untilMs = Math.min(stalled.awaitedUntilMs(), dueSinceMs + StalledCalls.LAST_TRY_MS);
+      waitMs = Math.max(untilMs, nowMs()) - nowMs();
+      if (waitMs == 0) {
+        tellThoseDue();
+      }
+    }
+    if (due.firstInMs() > 0) {
+      dueSinceMs = RunEnding.NEVER;
+    }
+    lookIn(Math.min(Math.max(waitMs, due.firstInMs()), inMs(stalled.nextTryMs())));
+  }
+
+  private void tellThoseDue() {
+    long beganNanos = shard.host().loop().nanos();
+    while (run.listens() && due.first() instanceof TaskCall call && due.leftMs(call) <= 0) {
+      due.remove(call);
+      Check.that(run.awaits(call), "a task would be told the time of a call that has ended");
+      if (call.isSleep()) {
+        run.answered(call, TaskClock.answerAt(wallMs()));
+      } else {
+        run.timedOut(call);
+      }
+      if (shard.host().loop().nanos() - beganNanos > SLICE_NANOS) {
+        return;
+      }
+    }
+  }
+
+  private long inMs(long atMs) {
+    return atMs == RunEnding.NEVER ? atMs : atMs - nowMs();
   }
 
   /**
@@ -108,13 +221,13 @@ final class TimeLimits {
   }
 
   boolean isOverdue(TaskCall call) {
-    return call.isTimed() && leftMs(call) <= 0;
+    return call.isTimed() && due.leftMs(call) <= 0;
   }
 
   /** Has a call time out when that is due. An update that may yet be applied never does. */
   private void watch(TaskCall call) {
     if (!call.updates()) {
-      when(call, call.askedMs, call.limitMs, () -> run.timedOut(call));
+      add(call);
     }
   }
 
@@ -122,10 +235,10 @@ final class TimeLimits {
   void failed(TaskCall call) {
     call.state = State.PAUSED;
     long pauseMs = nextPauseMs(call);
-    if (pauseMs < leftMs(call) && !call.hasOwnKey) {
+    if (pauseMs < due.leftMs(call) && !call.hasOwnKey) {
       when(call, nowMs(), pauseMs, () -> run.retry(call));
     } else if (call.updates()) {
-      when(call, call.askedMs, call.limitMs, () -> run.timedOut(call));
+      add(call);
     }
   }
 
@@ -156,10 +269,6 @@ final class TimeLimits {
         };
     shard.schedule(
         Math.clamp(afterMs - (nowMs() - fromMs), 0, LONGEST_TIMER_MS), () -> turns.give(look));
-  }
-
-  private long leftMs(TaskCall call) {
-    return call.limitMs - (nowMs() - call.askedMs);
   }
 
   private long wallMs() {

@@ -9,9 +9,6 @@ final class UnfinishedTaskAnswers {
   static final Answer INTERRUPTED =
       new Answer.InDoubt(
           "an actor or service that the task called did not answer; retry with the same id");
-  static final Answer ASLEEP =
-      new Answer.InDoubt(
-          "the task is asleep, and goes on by itself; retry with the same id for its outcome");
   static final Answer QUARANTINED =
       new Answer.InDoubt(
           "the task has begun, and is now quarantined; retry with the same id once it is released");
@@ -92,7 +89,7 @@ final class UnfinishedTaskAnswers {
   /** Whether an answer shows that the task which gave it had no outcome yet. */
   static boolean saysUnfinished(Answer answer) {
     return answer.equals(INTERRUPTED)
-        || answer.equals(ASLEEP)
+        || AsleepAnswer.isOne(answer)
         || answer.equals(WORK_FAILED)
         || answer.equals(CODE_FAILED)
         || answer.equals(TURNED_AWAY)

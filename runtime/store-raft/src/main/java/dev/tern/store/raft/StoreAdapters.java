@@ -4,8 +4,10 @@ import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
 import dev.tern.core.directory.Directory;
 import dev.tern.core.port.Address;
+import dev.tern.core.port.CutNumber;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Network;
+import dev.tern.core.port.NodeNetwork;
 import dev.tern.core.port.Protocol;
 import dev.tern.core.port.Result;
 import dev.tern.core.store.Store;
@@ -36,10 +38,11 @@ public final class StoreAdapters {
   private final RaftStore store;
   private final RaftDirectory directory;
 
-  private StoreAdapters(Loop loop, ShardRoutes groups, GroupClient directoryGroup, int siteTerm) {
+  private StoreAdapters(
+      Loop loop, ShardRoutes groups, GroupClient directoryGroup, int siteTerm, CutNumber heard) {
     this.groups = groups;
     this.directoryGroup = directoryGroup;
-    store = new RaftStore(loop, groups, siteTerm);
+    store = new RaftStore(loop, groups, siteTerm, heard);
     directory = new RaftDirectory(loop, directoryGroup);
   }
 
@@ -55,7 +58,7 @@ public final class StoreAdapters {
    */
   public static StoreAdapters connect(
       Loop loop,
-      Network unstamped,
+      NodeNetwork unstamped,
       Address self,
       List<Address> seeds,
       int groups,
@@ -74,7 +77,8 @@ public final class StoreAdapters {
             loop,
             new ShardRoutes(loop, network, self, near, groups),
             new GroupClient(loop, network, self, GroupView.DIRECTORY, all),
-            siteTerm);
+            siteTerm,
+            unstamped.cutNumber());
     network.listen(Protocol.STORE, (from, message) -> adapters.receive(message));
     network.onDisconnect(adapters::disconnected);
     return adapters;

@@ -114,6 +114,11 @@ final class SimCuts {
     }
 
     @Override
+    public long latestHeard() {
+      return writes.cutHeard();
+    }
+
+    @Override
     public void step(long cut, Step step, Consumer<Result<Status>> done) {
       Cuts.inEveryGroup(
           groups.size(),

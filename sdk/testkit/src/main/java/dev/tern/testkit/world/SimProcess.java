@@ -212,7 +212,12 @@ public final class SimProcess {
 
     @Override
     public boolean offload(Object kind, Runnable work) {
-      at(world.nanos() + world.random().nextLong(MAX_BLOCKING_NANOS), work);
+      BooleanSupplier once =
+          () -> {
+            work.run();
+            return false;
+          };
+      at(world.nanos() + world.random().nextLong(MAX_BLOCKING_NANOS), () -> runBeside(once));
       return true;
     }
 

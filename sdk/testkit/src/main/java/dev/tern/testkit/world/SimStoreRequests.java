@@ -36,6 +36,10 @@ final class SimStoreRequests {
     this.store = store;
   }
 
+  long cutHeard() {
+    return caller.cutNumber().get();
+  }
+
   /**
    * Carries out a request, which spends about {@code workNanos} before its effect and as long
    * after.

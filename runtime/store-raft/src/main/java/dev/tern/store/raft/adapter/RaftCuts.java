@@ -1,5 +1,6 @@
 package dev.tern.store.raft.adapter;
 
+import dev.tern.core.port.CutNumber;
 import dev.tern.core.port.Result;
 import dev.tern.core.store.Cuts;
 import dev.tern.core.store.Store;
@@ -9,7 +10,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link Cuts} port, over a region's replicated groups. Each step is an entry in every log. */
-record RaftCuts(ShardRoutes routes) implements Cuts {
+record RaftCuts(ShardRoutes routes, CutNumber heard) implements Cuts {
   private record Passed(Status status, int openGroups) {}
 
   /** A group's rows of a shard, or else the group to ask. */
@@ -17,6 +18,11 @@ record RaftCuts(ShardRoutes routes) implements Cuts {
 
   /** One page to a message, so that other reads pass between two. */
   private static final int PAGE_WEIGHT = ReplicaReads.PACK_WEIGHT;
+
+  @Override
+  public long latestHeard() {
+    return heard.get();
+  }
 
   @Override
   public void step(long cut, Step step, Consumer<Result<Status>> done) {

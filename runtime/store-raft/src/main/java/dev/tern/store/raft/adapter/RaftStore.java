@@ -3,6 +3,7 @@ package dev.tern.store.raft.adapter;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.port.Address;
+import dev.tern.core.port.CutNumber;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Result;
 import dev.tern.core.store.Commit;
@@ -27,9 +28,11 @@ public final class RaftStore implements Store {
   private final ShardRoutes routes;
   private final Map<Integer, PackedEntry> fences = new HashMap<>();
   private final RaftShipping shipping;
+  private final RaftCuts cuts;
   private final RecentWrites recentWrites = new RecentWrites();
 
-  public RaftStore(Loop loop, ShardRoutes routes, int siteTerm) {
+  public RaftStore(Loop loop, ShardRoutes routes, int siteTerm, CutNumber heard) {
+    cuts = new RaftCuts(routes, heard);
     shipping = new RaftShipping(routes, siteTerm);
     this.loop = loop;
     this.routes = routes;
@@ -80,7 +83,7 @@ public final class RaftStore implements Store {
 
   @Override
   public Cuts cuts() {
-    return new RaftCuts(routes);
+    return cuts;
   }
 
   @Override

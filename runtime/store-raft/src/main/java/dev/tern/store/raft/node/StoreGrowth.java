@@ -2,6 +2,7 @@ package dev.tern.store.raft.node;
 
 import dev.tern.core.directory.Directory;
 import dev.tern.core.directory.Topology;
+import dev.tern.core.port.CutNumber;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Result;
 import dev.tern.core.standby.GroupListing;
@@ -60,7 +61,8 @@ final class StoreGrowth {
     founded = settings.groups();
     siteTerm = StoreSettings.siteTermOf(settings.founders());
     listing =
-        new GroupListing(new RaftStore(loop, routes, siteTerm).shipping(), directory, founded);
+        new GroupListing(
+            new RaftStore(loop, routes, siteTerm, new CutNumber()).shipping(), directory, founded);
   }
 
   /** {@code agent} has the topology, if the node has one. */
