@@ -147,7 +147,7 @@ final class TaskRacesTest {
     // A caller's repeat ends a pause, and its run ends like any other.
     for (int repeats = world.chance(0.3) ? draw(1, 5) : 0; repeats > 0; repeats--) {
       world.after(
-          draw(1, 200) * 1000 * World.MS, () -> client.caller().call(race.request(), _ -> {}));
+          draw(1, 200) * 1000L * World.MS, () -> client.caller().call(race.request(), _ -> {}));
     }
     return race;
   }
