@@ -45,10 +45,10 @@ final class OldBackupTest {
     assertThat(next.restore("east", backup).restored()).isPositive();
   }
 
-  /** That format lacks the last field. */
+  /** That format lacks the last two fields. */
   private static void writeInFormat2(Path manifest) throws IOException, NoSuchAlgorithmException {
     byte[] file = Files.readAllBytes(manifest);
-    byte[] body = Arrays.copyOfRange(file, DIGEST_CHARS, file.length - 1);
+    byte[] body = Arrays.copyOfRange(file, DIGEST_CHARS, file.length - 1 - Long.BYTES);
     body[0] = 2;
     String digest = HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(body));
     Files.write(
