@@ -88,7 +88,7 @@ final class TaskRacesTest {
 
   static LongStream seeds() {
     long first = Long.getLong("tern.races.seed", 1);
-    return LongStream.range(first, first + Long.getLong("tern.races.seeds", 16));
+    return LongStream.range(first, first + Long.getLong("tern.races.seeds", 40));
   }
 
   @ParameterizedTest
