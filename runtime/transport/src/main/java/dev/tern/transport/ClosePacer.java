@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ClosePacer {
   /**
-   * Twice the pace of upgrades, so that dead sockets leave before their successors need the room.
+   * Twice the pace of handshakes, so that dead sockets leave before their successors need the room.
    */
   static final int MOST_A_ROUND = 4;
 

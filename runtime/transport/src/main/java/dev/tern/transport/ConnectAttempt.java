@@ -32,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 final class ConnectAttempt extends ByteToMessageDecoder {
   static final long TIMEOUT_MS = 3000;
 
+  /** Both ends have then paid for TLS, and on busy machines a new dial would be no quicker. */
+  static final long MORE_ONCE_ANSWERED_MS = 6000;
+
   private static final int LONGEST_PROXY_REPLY_BYTES = 8192;
 
   /** Hears exactly one of these, on the endpoint's thread, unless the dial is cancelled. */
@@ -53,7 +56,6 @@ final class ConnectAttempt extends ByteToMessageDecoder {
   private final TransportSettings settings;
   private final Address address;
   private final Listener listener;
-  private final Loop.Timer deadline;
   private final Hello hello;
   private final long startedMs;
 
@@ -61,7 +63,10 @@ final class ConnectAttempt extends ByteToMessageDecoder {
   private final Address hop;
 
   private @Nullable Channel channel;
+  private Loop.Timer deadline;
   private boolean awaitingTunnel;
+  private boolean connected;
+  private boolean answered;
   private boolean over;
   private boolean foundNoNode;
 
@@ -74,7 +79,7 @@ final class ConnectAttempt extends ByteToMessageDecoder {
     this.hop = hop;
     this.hello = hello;
     this.startedMs = endpoint.millis();
-    this.deadline = endpoint.scheduleMs(TIMEOUT_MS, this::giveUp);
+    this.deadline = endpoint.scheduleMs(TIMEOUT_MS, this::timeOut);
   }
 
   static ConnectAttempt start(
@@ -113,6 +118,16 @@ final class ConnectAttempt extends ByteToMessageDecoder {
 
   long ageMs() {
     return endpoint.millis() - startedMs;
+  }
+
+  /** Whether the other machine has taken the connection, so that any silence is its process's. */
+  boolean connected() {
+    return connected;
+  }
+
+  /** Whether the other process has begun its side of TLS. */
+  boolean answered() {
+    return answered;
   }
 
   /** Whether it was declined by a closed port, a hang-up or a proxy's failure, and by no node. */
@@ -190,12 +205,14 @@ final class ConnectAttempt extends ByteToMessageDecoder {
   }
 
   private void sayHello(ChannelHandlerContext context) {
+    connected = true;
     endpoint.transport().sockets().prepare(context.channel());
     if (settings.tls() == null) {
       context.writeAndFlush(hello.encode());
       return;
     }
-    SslHandler tls = settings.tls().get().dial(context.alloc(), hop.host(), hop.port());
+    SslHandler tls =
+        settings.tls().get().dial(context.channel(), hop.host(), hop.port(), () -> answered = true);
     context.pipeline().addFirst(tls);
     tls.handshakeFuture()
         .addListener(
@@ -318,6 +335,14 @@ final class ConnectAttempt extends ByteToMessageDecoder {
     if (!over) {
       cancel();
       listener.declined(this, refusal);
+    }
+  }
+
+  private void timeOut() {
+    if (answered && relay() == null) {
+      deadline = endpoint.scheduleMs(MORE_ONCE_ANSWERED_MS, this::giveUp);
+    } else {
+      giveUp();
     }
   }
 

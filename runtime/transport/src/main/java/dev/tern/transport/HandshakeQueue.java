@@ -1,37 +1,36 @@
 package dev.tern.transport;
 
 import io.netty.channel.Channel;
-import io.netty.channel.socket.DuplexChannel;
 import java.util.concurrent.Executor;
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.locks.LockSupport;
 
 /**
- * Does the arithmetic of players' handshakes and tokens on a quarter of the cores, so that a crowd
- * that reconnects holds up neither the loops nor the dials between nodes.
+ * Does the arithmetic of handshakes and tokens, which takes as long as hundreds of calls, beside
+ * the loops. Each kind of caller has threads of its own, so that no crowd holds up another kind.
  *
  * <p>What has begun is finished first. Of the rest the newest goes first, since its client has most
  * patience left, and a probe need not wait behind the crowd. A connection has one step here at a
  * time, so their limit bounds the queue.
  */
 public final class HandshakeQueue {
-  public static final HandshakeQueue PLAYERS =
-      new HandshakeQueue(Math.max(1, Runtime.getRuntime().availableProcessors() / 4));
+  private static final int QUARTER = Math.max(1, Runtime.getRuntime().availableProcessors() / 4);
+
+  /** For the HTTP port. */
+  public static final HandshakeQueue PLAYERS = new HandshakeQueue("web", QUARTER);
+
+  /** For the clients of a node's own port, and for the nodes that dial it. */
+  static final HandshakeQueue CLIENTS = new HandshakeQueue("cli", QUARTER);
+
+  static final HandshakeQueue NODES = new HandshakeQueue("node", 2);
+
+  /** For this process's own dials. */
+  static final HandshakeQueue DIALS = new HandshakeQueue("dial", 2);
 
   private static final int PURGE_EVERY = 1024;
-
-  /**
-   * Between the handshakes that a thread begins, since each also brings work for a loop. A node of
-   * four cores then takes half of what another could hold in 30 s.
-   */
-  private static final long LEAST_GAP_NANOS = 500_000;
-
-  private static final ThreadLocal<long[]> BEGAN_NANOS =
-      ThreadLocal.withInitial(() -> new long[] {System.nanoTime() - LEAST_GAP_NANOS});
 
   /** The lowest rank goes first. */
   private record Step(long rank, Channel channel, Runnable work)
@@ -42,14 +41,9 @@ public final class HandshakeQueue {
 
     @Override
     public void run() {
-      if (rank > 0 && channel instanceof DuplexChannel it && it.isInputShutdown()) {
+      if (rank > 0 && HandshakePacer.hasHungUp(channel)) {
         channel.close();
       } else if (!abandoned()) {
-        if (rank > 0) {
-          long[] beganNanos = BEGAN_NANOS.get();
-          LockSupport.parkNanos(beganNanos[0] + LEAST_GAP_NANOS - System.nanoTime());
-          beganNanos[0] = System.nanoTime();
-        }
         work.run();
       }
     }
@@ -64,6 +58,10 @@ public final class HandshakeQueue {
   private final ThreadPoolExecutor threads;
 
   public HandshakeQueue(int count) {
+    this("web", count);
+  }
+
+  private HandshakeQueue(String name, int count) {
     threads =
         new ThreadPoolExecutor(
             count,
@@ -71,7 +69,7 @@ public final class HandshakeQueue {
             0,
             TimeUnit.SECONDS,
             new PriorityBlockingQueue<>(),
-            Thread.ofPlatform().name("tern-tls-web-", 0).daemon().factory());
+            Thread.ofPlatform().name("tern-tls-" + name + "-", 0).daemon().factory());
   }
 
   /** For the steps of one channel's TLS handshake. */

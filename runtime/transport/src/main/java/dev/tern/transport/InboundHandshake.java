@@ -11,6 +11,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.ssl.SslHandler;
 import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -36,8 +37,19 @@ final class InboundHandshake extends ByteToMessageDecoder {
 
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
-    Runnable close = context::close;
-    deadline = context.executor().schedule(close, ConnectAttempt.TIMEOUT_MS, TimeUnit.MILLISECONDS);
+    after(context, ConnectAttempt.TIMEOUT_MS, () -> closeUnlessPaidFor(context));
+  }
+
+  private void closeUnlessPaidFor(ChannelHandlerContext context) {
+    if (context.pipeline().get(SslHandler.class) == null) {
+      context.close();
+    } else {
+      after(context, ConnectAttempt.MORE_ONCE_ANSWERED_MS, context::close);
+    }
+  }
+
+  private void after(ChannelHandlerContext context, long delayMs, Runnable task) {
+    deadline = context.executor().schedule(task, delayMs, TimeUnit.MILLISECONDS);
   }
 
   @Override

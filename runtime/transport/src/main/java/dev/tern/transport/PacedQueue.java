@@ -5,8 +5,8 @@ import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 
 /**
- * Opens or closes one loop's WebSockets a few at a time, so that a crowd that reconnects at once
- * does not hold up those who stayed. Use it only on its loop.
+ * Closes one loop's WebSockets a few at a time, so that a crowd that hangs up at once does not hold
+ * up those who stayed. Use it only on its loop.
  */
 public final class PacedQueue {
   public static final long ROUND_MS = 2;

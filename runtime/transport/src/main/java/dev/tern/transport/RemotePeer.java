@@ -14,7 +14,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Silence cannot tell a cut link from a busy peer, so it never closes a connection by itself. It
  * starts fresh dials beside the old connection, and the first that gets through takes over. A busy
- * peer loses nothing that way, and a healed link does not wait out TCP's backoff.
+ * peer loses nothing that way, and a healed link does not wait out TCP's backoff. {@link
+ * DialBackoff} keeps those dials from adding much to a busy peer's work.
  *
  * <p>A node also dials a silent peer in another region through a node of a third, and likewise one
  * whose link a {@link RefusalCheck} has found to refuse connections. It goes back to the direct way
@@ -38,14 +39,12 @@ final class RemotePeer extends PackingPeer implements Connection.Owner, ConnectA
   /** A relayed connection that is given up still works, so its last answers get longer. */
   private static final long RETIRE_RELAYED_AFTER_MS = 20_000;
 
-  private static final long LEAST_BACKOFF_MS = 20;
-  private static final long MOST_BACKOFF_MS = 320;
-
   private final Address address;
   private final List<ConnectAttempt> dials = new ArrayList<>();
   private final RegionRoutes routes;
   private final boolean mayDetour;
   private final RefusalCheck refusalCheck;
+  private final DialBackoff backoff;
   private @Nullable Connection connection;
 
   /** The node that carries the connection, unless that is direct. */
@@ -54,7 +53,11 @@ final class RemotePeer extends PackingPeer implements Connection.Owner, ConnectA
   private boolean triedRelay;
   private Loop.@Nullable Timer redial;
   private boolean backingOff;
-  private long backoffMs = LEAST_BACKOFF_MS;
+
+  /** The latest direct dial since one was welcomed or declined, and how long it is waited for. */
+  private @Nullable ConnectAttempt latest;
+
+  private long latestGapMs;
   private long lastWantedMs;
   private long lostThroughMs = Long.MIN_VALUE;
 
@@ -67,6 +70,7 @@ final class RemotePeer extends PackingPeer implements Connection.Owner, ConnectA
     TransportSettings settings = endpoint.transport().settings();
     routes = endpoint.transport().routes;
     mayDetour = settings.node() && settings.isFar(address.region());
+    backoff = new DialBackoff(endpoint.random());
     refusalCheck = new RefusalCheck(endpoint, address, this::goRound);
   }
 
@@ -125,11 +129,27 @@ final class RemotePeer extends PackingPeer implements Connection.Owner, ConnectA
       return;
     }
     redial = endpoint.scheduleMs(REDIAL_EVERY_MS, this::redial);
-    dials.add(ConnectAttempt.start(endpoint, address, null, this));
+    if (!awaitsBusyPeer()) {
+      latestGapMs = backoff.nextGapMs(latest != null && latest.connected());
+      latest = ConnectAttempt.start(endpoint, address, null, this);
+      dials.add(latest);
+    }
     if (mayDetour && chooseRelay() instanceof Address relay) {
       triedRelay = true;
       dials.add(ConnectAttempt.start(endpoint, address, relay, this));
     }
+  }
+
+  private boolean awaitsBusyPeer() {
+    return latest != null
+        && dials.contains(latest)
+        && ((latest.connected() && latest.ageMs() < latestGapMs)
+            || dials.stream()
+                .anyMatch(
+                    it ->
+                        it.relay() == null
+                            && it.answered()
+                            && it.ageMs() < ConnectAttempt.TIMEOUT_MS));
   }
 
   /** Every peer tries one relay at once. After that they take turns, until one finds a way. */
@@ -185,7 +205,7 @@ final class RemotePeer extends PackingPeer implements Connection.Owner, ConnectA
     Connection fresh = Connection.open(endpoint, channel, this, address.region());
     endpoint.wakeFor(channel, address.region());
     connection = fresh;
-    backoffMs = LEAST_BACKOFF_MS;
+    backoff.welcomed();
     lastRefusal = "";
     channel.closeFuture().addListener(_ -> endpoint.execute(() -> closed(fresh)));
     tokenShown = dial.token();
@@ -253,8 +273,7 @@ final class RemotePeer extends PackingPeer implements Connection.Owner, ConnectA
     }
     frames.clear();
     backingOff = true;
-    endpoint.scheduleMs(backoffMs, () -> backingOff = false);
-    backoffMs = Math.min(2 * backoffMs, MOST_BACKOFF_MS);
+    endpoint.scheduleMs(backoff.nextRestMs(dial.answered()), () -> backingOff = false);
     if (mayDetour && dial.foundNoNode()) {
       refusalCheck.startIfDue();
     }
@@ -282,6 +301,7 @@ final class RemotePeer extends PackingPeer implements Connection.Owner, ConnectA
   private void cancelDials() {
     dials.forEach(ConnectAttempt::cancel);
     dials.clear();
+    latest = null;
     if (redial != null) {
       redial.cancel();
       redial = null;

@@ -1,6 +1,5 @@
 package dev.tern.transport;
 
-import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.handler.ssl.ClientAuth;
@@ -14,11 +13,11 @@ import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import java.util.function.Supplier;
 import javax.naming.InvalidNameException;
 import javax.naming.ldap.LdapName;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 
@@ -27,9 +26,8 @@ import org.jspecify.annotations.Nullable;
  * and whose organisation (O) is the cluster's name. Files are PEM.
  */
 public final class Tls {
-  /** A handshake's arithmetic takes as long as hundreds of calls, so it is kept off the loops. */
-  private static final Executor HANDSHAKES =
-      Executors.newFixedThreadPool(2, Thread.ofPlatform().name("tern-tls-", 0).daemon().factory());
+  /** A node's dial offers this by ALPN, so that it is known for one before anything is paid. */
+  static final String NODE_PROTOCOL = "tern-node";
 
   private static final String VERSION = "TLSv1.3";
 
@@ -99,19 +97,39 @@ public final class Tls {
   }
 
   /** The first handler of an accepted channel. Plain text gets the refusal, and nothing else. */
-  public ChannelHandler gate(byte[] refusal) {
-    return new TlsGate(this, refusal);
+  public ChannelHandler gate(byte[] refusal, HandshakePacer pacer) {
+    return new TlsGate(this, refusal, pacer);
   }
 
-  SslHandler accept(Channel channel) {
-    // Only the HTTP port accepts and never dials.
-    Executor steps = dialling == null ? HandshakeQueue.PLAYERS.handshakeOf(channel) : HANDSHAKES;
-    return Objects.requireNonNull(accepting).newHandler(channel.alloc(), steps);
+  /** Only the HTTP port accepts and never dials. */
+  boolean takesNodes() {
+    return dialling != null && accepting != null;
   }
 
-  /** The handler checks that the certificate names the host. */
-  SslHandler dial(ByteBufAllocator memory, String host, int port) {
-    return Objects.requireNonNull(dialling).newHandler(memory, host, port, HANDSHAKES);
+  SslHandler accept(Channel channel, HandshakeQueue queue) {
+    return Objects.requireNonNull(accepting)
+        .newHandler(channel.alloc(), queue.handshakeOf(channel));
+  }
+
+  /**
+   * The handler checks that the certificate names the host.
+   *
+   * @param answered hears, on the channel's loop, of each step that the other end has taken
+   */
+  SslHandler dial(Channel channel, String host, int port, Runnable answered) {
+    Executor steps =
+        work -> {
+          answered.run();
+          HandshakeQueue.DIALS.finish(channel, work);
+        };
+    SslHandler handler =
+        Objects.requireNonNull(dialling).newHandler(channel.alloc(), host, port, steps);
+    if (takesNodes()) {
+      SSLParameters offer = handler.engine().getSSLParameters();
+      offer.setApplicationProtocols(new String[] {NODE_PROTOCOL});
+      handler.engine().setSSLParameters(offer);
+    }
+    return handler;
   }
 
   /** Whether the other end has proved to be a node of this cluster. */

@@ -36,6 +36,11 @@ public final class Transport implements AutoCloseable {
    */
   private static final int RELAY_ENDPOINT = 9000;
 
+  /** The JDK's handshakes, on a node's own port, cost many times what those of HTTP do. */
+  private static final int CLIENTS_A_ROUND = 2;
+
+  private static final int PLAYERS_A_ROUND = 16;
+
   final NameLookups names = new NameLookups();
   final RegionRoutes routes = new RegionRoutes();
 
@@ -111,8 +116,11 @@ public final class Transport implements AutoCloseable {
     Transport transport = new Transport(settings, doorman);
     PeerAuthenticator admission = new PeerAuthenticator(settings, doorman, transport.limiter);
     try {
+      HandshakePacer pacer =
+          new HandshakePacer(transport.acceptor(), transport::lagNanos, CLIENTS_A_ROUND);
       Channel port =
-          transport.accept(bind, channel -> transport.receive(Sockets.meet(channel), admission));
+          transport.accept(
+              bind, channel -> transport.receive(Sockets.meet(channel), admission, pacer));
       int number = ((InetSocketAddress) port.localAddress()).getPort();
       transport.self = new Address(settings.region(), advertisedHost, number, 0);
       return transport;
@@ -178,6 +186,21 @@ public final class Transport implements AutoCloseable {
   /** For a channel that {@link #accept} gave. Null if nobody is limited. */
   public @Nullable ClientThrottle throttleFor(Channel channel) {
     return limiter == null ? null : new ClientThrottle(limiter, channel);
+  }
+
+  /** For the channels that {@link #accept} gave, and that this endpoint has adopted. */
+  public HandshakePacer newPacerOn(Endpoint endpoint) {
+    return new HandshakePacer(endpoint.eventLoop(), this::lagNanos, PLAYERS_A_ROUND);
+  }
+
+  /** Of the slowest loop. A newcomer brings work for the hosts and the store too. */
+  private long lagNanos() {
+    long nowNanos = System.nanoTime();
+    long mostNanos = 0;
+    for (Endpoint endpoint : endpoints.values()) {
+      mostNanos = Math.max(mostNanos, endpoint.poller().turns.lagNanos(nowNanos));
+    }
+    return mostNanos;
   }
 
   /** For each region whose link is being gone round, the region that relays. */
@@ -255,12 +278,12 @@ public final class Transport implements AutoCloseable {
     lagMicros = meter;
   }
 
-  private void receive(Channel channel, PeerAuthenticator admission) {
+  private void receive(Channel channel, PeerAuthenticator admission, HandshakePacer pacer) {
     channel.parent().eventLoop().register(channel);
     admission.arrived(channel);
     if (settings.tls() != null) {
       ByteBuf refusal = new Handshake.Reply(Handshake.Verdict.REFUSED, PLAIN_TEXT).encode();
-      channel.pipeline().addLast(settings.tls().get().gate(ByteBufUtil.getBytes(refusal)));
+      channel.pipeline().addLast(settings.tls().get().gate(ByteBufUtil.getBytes(refusal), pacer));
       refusal.release();
     }
     channel.pipeline().addLast(new InboundHandshake(this, admission));

@@ -8,6 +8,12 @@ import java.util.function.LongConsumer;
  * wake the loop a hundred times a second. Use it only on its loop.
  */
 final class TurnMeter {
+  private static final long NEGLIGIBLE_NANOS = 2_000_000;
+
+  /** So that one pause, or a loop that is stuck in game code, does not shut the node's doors. */
+  private static final long MOST_LAG_NANOS = 250_000_000;
+
+  private volatile long lagsUntilNanos = System.nanoTime();
   private LongConsumer listener = _ -> {};
   private long readingNanos;
   private long pollEndedNanos = System.nanoTime();
@@ -46,12 +52,22 @@ final class TurnMeter {
     };
   }
 
+  /** One to two of its latest turns, and none once it has rested as long. Any thread may ask. */
+  long lagNanos(long nowNanos) {
+    return Math.max(0, lagsUntilNanos - nowNanos);
+  }
+
   void pollEnded(long nowNanos) {
     pollEndedNanos = nowNanos;
   }
 
   void turnEnded(long nowNanos) {
-    listener.accept(readingNanos + nowNanos - pollEndedNanos);
+    long tookNanos = readingNanos + nowNanos - pollEndedNanos;
+    long lagNanos = Math.min(2 * tookNanos, MOST_LAG_NANOS);
+    if (tookNanos > NEGLIGIBLE_NANOS && lagNanos > lagNanos(nowNanos)) {
+      lagsUntilNanos = nowNanos + lagNanos;
+    }
+    listener.accept(tookNanos);
     readingNanos = 0;
     pollEndedNanos = nowNanos;
   }

@@ -171,9 +171,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       if (open.size() == 1
           && !exchange.answered()
           && router.doorFor(exchange.request()) instanceof WebSocketUpgrader door) {
-        Runnable upgrade = () -> upgrade(door);
-        channel.closeFuture().addListener(_ -> door.upgrades().withdraw(upgrade));
-        door.upgrades().submit(upgrade);
+        door.handshakes().submit(channel, () -> upgrade(door));
       } else if (exchange.complete()) {
         route(exchange);
       }

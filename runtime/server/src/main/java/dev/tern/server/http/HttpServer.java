@@ -4,8 +4,8 @@ import dev.tern.server.config.NodeConfig;
 import dev.tern.server.security.NodeAuthentication;
 import dev.tern.transport.ConnectionLimiter;
 import dev.tern.transport.Endpoint;
+import dev.tern.transport.HandshakePacer;
 import dev.tern.transport.OpenFiles;
-import dev.tern.transport.PacedQueue;
 import dev.tern.transport.Tls;
 import dev.tern.transport.Transport;
 import io.netty.buffer.Unpooled;
@@ -116,7 +116,7 @@ Connection: close\r
                           players,
                           new OpenSockets(gateway.endpoint()),
                           new BeatRounds(gateway.endpoint()),
-                          new PacedQueue(gateway.endpoint(), WebSocketUpgrader.UPGRADES_A_ROUND));
+                          transport.newPacerOn(gateway.endpoint()));
                   return new Router(
                       gateway, actors, operator, origins, new PathAuthorizer(access), sockets);
                 })
@@ -193,15 +193,18 @@ Connection: close\r
           channel.closeFuture().addListener(_ -> connections.remove(connection));
           // Netty reads a half-closed socket even when told not to, so no other loop may see it
           // first.
-          endpoint.adopt(channel, () -> serve(channel, connection, start));
+          endpoint.adopt(
+              channel,
+              () -> serve(channel, connection, start, routers.get(loop).sockets().handshakes()));
         });
   }
 
-  private void serve(Channel channel, HttpConnection connection, byte[] start) {
+  private void serve(
+      Channel channel, HttpConnection connection, byte[] start, HandshakePacer pacer) {
     crowd.enter(channel);
     arrivals.decrementAndGet();
     if (tls != null) {
-      channel.pipeline().addLast(tls.get().gate(PLAIN_TEXT));
+      channel.pipeline().addLast(tls.get().gate(PLAIN_TEXT, pacer));
     }
     channel
         .pipeline()

@@ -4,7 +4,7 @@ import dev.tern.core.access.VerifiedToken;
 import dev.tern.server.security.NodeAuthentication;
 import dev.tern.transport.ClientThrottle;
 import dev.tern.transport.ConnectionLimiter;
-import dev.tern.transport.PacedQueue;
+import dev.tern.transport.HandshakePacer;
 import dev.tern.transport.SlowClientBuffers;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -33,16 +33,13 @@ record WebSocketUpgrader(
     ConnectionLimiter crowd,
     OpenSockets open,
     BeatRounds beats,
-    PacedQueue upgrades) {
+    HandshakePacer handshakes) {
   static final String PATH = "/v1/socket";
 
   static final Response NO_KNOCK =
       BadRequest.malformed("this path takes a WebSocket, version 13")
           .response()
           .with(Map.of("Sec-WebSocket-Version", "13"));
-
-  /** A thousand a second. Plain HTTP never waits among them. */
-  static final int UPGRADES_A_ROUND = 2;
 
   /** A message is read whole before its sender is known, so this is what a stranger can hold. */
   private static final int LARGEST_MESSAGE_BYTES = 64 << 10;
