@@ -15,4 +15,4 @@ So is one whose player its own shard knows to be back, while the report of that 
 
 **Test** `PresenceTest#oneWhoIsBackInHisLastSecondsStaysThoughTheInnCannotHearItThen` fails without the first part. The second has no case: a store that is paused in the simulator also holds up the alarm, where a starved one did not.
 
-**Limits** A third such run had 23 leaves. In each, a gateway that hardly ran had told no sign of the player's life for 12 s, which its host cannot tell from [its death](C9001-a-silent-player-leaves-late-if-his-node-dies.md).
+**Later** A third such run had 23 leaves. In each, a gateway that hardly ran had told no sign of the player's life for 12 s. [Such a gateway now leaves its stalls out](../listening.md), and `StarvedPresenceTest` shows that.

@@ -1,6 +1,8 @@
 # C9401. Among half a million sockets, players were still present 13 s after they had gone
 
-**Partly fixed.** Three causes are mended, and one was the bench's. [A second run](../full-gateways.md#half-a-million-again) of that size still had 101 late leaves. After a kill, a storm of handshakes starved the region, and `left` ran for thousands of connected players.
+**Partly fixed.** The storm is mended as [X10401](X10401-a-dead-gateways-players-shut-the-region-out.md), and [`left` no longer runs for connected players](../listening.md). Both were shown on one machine. A leave can still be late when its shard moves, as below.
+
+Three earlier causes were mended, and one was the bench's. [A second run](../full-gateways.md#half-a-million-again) of that size still had 101 late leaves. After a kill, a storm of handshakes starved the region, and `left` ran for thousands of connected players.
 
 **Showed** [The run of `peak-sockets.toml`](../full-gateways.md#half-a-million-sockets) on `b59900c7` had 6,279 violations of rule 1, where 73,269 players were seen to leave. Two tentative answers had no verdict in time.
 The report kept seven examples, all of players who were still present. The generators' own results and logs show that this misled.
@@ -32,8 +34,13 @@ These are in steps of 4 s. All of those clusters served every call before the ki
 
 **Test** `WatchedFailoverTest`. Without the fix, its calls are refused and its receipts have no verdict.
 
-**Not shown** Why `left` ran for connected players. About 2,600 violations came within five seconds, 10 s after shards had moved between those hosts. One simulated run of 15,000 players, with starved gateways too, had 33 such leaves, and none with the fix. That is one seed.
-A gateway that tells no sign of life for 12 s still [looks dead](C9002-an-outage-in-a-leases-last-seconds-made-a-player-leave.md).
+## `left` for connected players
+
+**Cause** [Traced on one machine](../listening.md#the-trace). Mostly, busy gateways fell behind with their pings, and blamed the players. New owners of shards also gave up on watchers whom a busy gateway had yet to bring back.
+
+**Fix** Silence counts only while Tern listens.
+
+**Test** `StarvedPresenceTest`, of whose 24 seeds five fail without the fix, and `SocketPulseTest`.
 
 ## A handover was taken for an outage
 

@@ -71,6 +71,8 @@ public final class AuthorizedConnection implements CallerPeer {
   /** The latest lease that a service has begun under that token. */
   private long renewable;
 
+  private boolean wasService;
+
   /** Nearly every update of a connection has the same client number, so it is hashed once. */
   private long numberedAs;
 
@@ -114,6 +116,7 @@ public final class AuthorizedConnection implements CallerPeer {
     if (!newer.identity().subject().equals(pass.identity().subject())) {
       throw new Malformed("a renewed token names another subject; use a client for each subject");
     }
+    wasService |= Role.SERVICE.isHeldBy(pass.identity());
     pass = newer;
     renewable = 0;
   }
@@ -162,7 +165,14 @@ public final class AuthorizedConnection implements CallerPeer {
       return sent;
     }
     if (sent instanceof CallMessage.Renew renew) {
-      return mayRenew(renew.place().lease()) ? renew : null;
+      if (mayRenew(renew.place().lease())) {
+        return renew;
+      }
+      if (wasService || Role.SERVICE.isHeldBy(pass.identity())) {
+        // Its lease may have been confirmed before, and it would then wait long for an answer.
+        client.send(new CallMessage.Renewed(renew.place().declined()));
+      }
+      return null;
     }
     if (!(sent instanceof Ask ask)) {
       throw new Malformed("only nodes may send " + sent.getClass().getSimpleName());

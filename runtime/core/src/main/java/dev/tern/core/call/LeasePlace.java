@@ -13,7 +13,7 @@ public record LeasePlace(long lease, long number) {
   /** Of what passes between regions, or never reached a host. */
   public static final LeasePlace NONE = new LeasePlace(0, 0);
 
-  /** A lease is renewed at least so often, and replaced if that is not confirmed as soon. */
+  /** A lease is renewed at least so often, and replaced if the host declines that. */
   public static final long RENEW_MS = 2500;
 
   public static final long ROUND_MS = 125;
@@ -25,6 +25,11 @@ public record LeasePlace(long lease, long number) {
   public static long inRoundsNanos(long delayMs, long nowNanos) {
     long delayNanos = delayMs * 1_000_000;
     return Math.max(0, delayNanos - Math.floorMod(nowNanos + delayNanos, ROUND_MS * 1_000_000));
+  }
+
+  /** With which a host declines a renewal. */
+  public LeasePlace declined() {
+    return new LeasePlace(lease, 0);
   }
 
   void write(Output out) {

@@ -6,7 +6,9 @@ import dev.tern.core.call.CallMessage;
 import dev.tern.core.call.CallMessage.Change;
 import dev.tern.core.call.WatchCursor;
 import dev.tern.core.call.WatchKey;
+import dev.tern.core.cluster.ListeningClock;
 import dev.tern.core.cluster.Routes;
+import dev.tern.core.cluster.WatcherDelays;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Network;
@@ -31,7 +33,11 @@ final class ClientWatches {
   /** A gateway's loop may have a hundred thousand, and its calls must not wait for all. */
   private static final int ROUTED_A_TURN = 1024;
 
+  /** To be asking for watches for longer is to be behind. */
+  private static final long PROMPT_MS = 1000;
+
   final Loop loop;
+  final ListeningClock listening;
   final Routes routes;
   final UpkeepPacer pacer;
   final BiConsumer<Request, Consumer<Answer>> queries;
@@ -43,6 +49,7 @@ final class ClientWatches {
   private final Long2ObjectOpenHashMap<HostLease> leaseOfId = new Long2ObjectOpenHashMap<>(2);
   private final LargeValues<SharedWatch> large = new LargeValues<>(shared -> shared.end(NO_ROOM));
   private Iterator<SharedWatch> unrouted = Collections.emptyIterator();
+  private long routingSinceMs;
   private int listeners;
   private long valueBytes;
   private long mostValueBytes = Long.MAX_VALUE;
@@ -54,6 +61,7 @@ final class ClientWatches {
       UpkeepPacer pacer,
       BiConsumer<Request, Consumer<Answer>> queries) {
     this.loop = loop;
+    this.listening = new ListeningClock(loop);
     this.network = network;
     this.routes = routes;
     this.pacer = pacer;
@@ -98,6 +106,7 @@ final class ClientWatches {
     boolean idle = !unrouted.hasNext();
     unrouted = List.copyOf(byId.values()).iterator();
     if (idle) {
+      routingSinceMs = loop.millis();
       routeSome();
     }
   }
@@ -127,7 +136,7 @@ final class ClientWatches {
   HostLease leaseWith(Address host) {
     HostLease lease = leaseOfHost.get(host);
     if (lease == null) {
-      lease = new HostLease(loop, host, network.peer(host), this::replace);
+      lease = new HostLease(loop, host, network.peer(host), this::replace, this::isBehind);
       leaseOfHost.put(host, lease);
       leaseOfId.put(lease.id, lease);
     }
@@ -165,6 +174,12 @@ final class ClientWatches {
     byId.remove(shared.id);
     valueBytes -= bytes;
     large.note(shared, 0);
+  }
+
+  private boolean isBehind() {
+    return listening.unbrokenMs() < WatcherDelays.COMEBACK_MS
+        || pacer.backlogMs() > PROMPT_MS
+        || (unrouted.hasNext() && loop.millis() - routingSinceMs > PROMPT_MS);
   }
 
   private void replace(HostLease lapsed) {

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -18,6 +19,9 @@ import java.util.function.Function;
  * The one lease by which a caller keeps all its watches at one host. It carries only what begins,
  * ends or changes, and a renewal now and then. Any doubt that both ends agree ends it, and each of
  * its watches is then asked for under another.
+ *
+ * <p>A host that is only slow to answer raises no doubt, since asking for everything again would
+ * make it slower. It says so itself if the lease is no longer whole.
  */
 final class HostLease {
   private enum State {
@@ -29,7 +33,10 @@ final class HostLease {
     ENDED
   }
 
-  /** For the answer to a renewal. Timers fall due up to a round early. */
+  /**
+   * For the first answer to a renewal, which a player's own client never gets. Timers fall due up
+   * to a round early.
+   */
   private static final long PATIENCE_MS = LeasePlace.RENEW_MS - 2 * LeasePlace.ROUND_MS;
 
   final long id;
@@ -42,6 +49,9 @@ final class HostLease {
   private final Loop loop;
   private final Peer peer;
   private final Consumer<HostLease> lapsed;
+  private final BooleanSupplier behind;
+  private final long beganAtMs;
+  private boolean everConfirmed;
   private State state = State.SOUND;
   private long sent;
   private long received;
@@ -49,12 +59,15 @@ final class HostLease {
   private long renewalDueMs;
   private long renewingSinceMs;
 
-  HostLease(Loop loop, Address host, Peer peer, Consumer<HostLease> lapsed) {
+  HostLease(
+      Loop loop, Address host, Peer peer, Consumer<HostLease> lapsed, BooleanSupplier behind) {
     this.id = loop.random().nextLong();
     this.loop = loop;
     this.host = host;
     this.peer = peer;
     this.lapsed = lapsed;
+    this.behind = behind;
+    this.beganAtMs = loop.millis();
     this.renewal = renewLater();
   }
 
@@ -82,9 +95,7 @@ final class HostLease {
   void unwatch(SharedWatch shared) {
     watches.remove(shared);
     pinged.remove(shared.id);
-    peer.send(
-        new CallMessage.Unwatch(
-            shared.id, shared.silentMs(loop.millis()), new LeasePlace(id, ++sent)));
+    peer.send(new CallMessage.Unwatch(shared.id, shared.silentMs(), new LeasePlace(id, ++sent)));
   }
 
   void take(LeasePlace place) {
@@ -94,8 +105,13 @@ final class HostLease {
   }
 
   void renewed(LeasePlace place) {
+    if (place.equals(place.declined())) {
+      lapsed.accept(this);
+      return;
+    }
     take(place);
     if (state == State.RENEWING) {
+      everConfirmed = true;
       state = State.SOUND;
     }
   }
@@ -110,7 +126,7 @@ final class HostLease {
     if (state == State.SOUND) {
       state = State.RENEWING;
       renewingSinceMs = nowMs;
-    } else if (state == State.BROKEN || nowMs - renewingSinceMs > PATIENCE_MS) {
+    } else if (state == State.BROKEN || nowMs - renewingSinceMs > patienceMs()) {
       lapsed.accept(this);
       return;
     }
@@ -118,18 +134,22 @@ final class HostLease {
     var _ = trySend(place -> new CallMessage.Renew(silences(nowMs), place));
   }
 
+  private long patienceMs() {
+    return everConfirmed || !pinged.isEmpty() ? CallMessage.Await.FORGOTTEN_AFTER_MS : PATIENCE_MS;
+  }
+
   private Silences silences(long nowMs) {
     int longestMs = 0;
     List<Silences.Late> late = new ArrayList<>();
     for (SharedWatch shared : pinged.values()) {
-      int silentMs = shared.silentMs(nowMs);
+      int silentMs = shared.silentMs();
       if (silentMs > Silences.LATE_MS) {
         late.add(new Silences.Late(shared.id, silentMs));
       } else {
         longestMs = Math.max(longestMs, silentMs);
       }
     }
-    return new Silences(longestMs, late);
+    return new Silences(longestMs, late, nowMs - beganAtMs, behind.getAsBoolean());
   }
 
   private Loop.Timer renewLater() {

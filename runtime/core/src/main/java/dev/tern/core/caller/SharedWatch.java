@@ -99,6 +99,7 @@ final class SharedWatch implements UpkeepPacer.Asker {
     if (!audience.contains(listener)) {
       return;
     }
+    all.listening.keepRunning();
     tellIfBack();
     aliveAtMs = Math.max(aliveAtMs, atMs);
     if (!listener.showsLife) {
@@ -110,7 +111,7 @@ final class SharedWatch implements UpkeepPacer.Asker {
 
   /** One whom the host may have given up does not wait for the next renewal. */
   private void tellIfBack() {
-    if (lease != null && silentMs(loop.millis()) > Silences.GONE_MS) {
+    if (lease != null && silentMs() > Silences.GONE_MS) {
       awaitAfterMs(0);
     }
   }
@@ -121,8 +122,8 @@ final class SharedWatch implements UpkeepPacer.Asker {
     }
   }
 
-  int silentMs(long nowMs) {
-    return unpinged > 0 ? 0 : Math.clamp(nowMs - aliveAtMs, 0, Integer.MAX_VALUE);
+  int silentMs() {
+    return unpinged > 0 ? 0 : Math.clamp(all.listening.since(aliveAtMs), 0, Integer.MAX_VALUE);
   }
 
   long ageMs() {
@@ -263,8 +264,7 @@ final class SharedWatch implements UpkeepPacer.Asker {
       tellSilence();
       used = Await.WINDOW;
     }
-    Audience who =
-        new Audience(callers.firstEntry().getKey(), callers.size() > 1, silentMs(loop.millis()));
+    Audience who = new Audience(callers.firstEntry().getKey(), callers.size() > 1, silentMs());
     if (!lease.trySend(place -> new Await(id, question, seen, who, ageMs(), used, place))) {
       return false;
     }

@@ -30,6 +30,7 @@ final class UpkeepPacer {
   private boolean limited;
   private boolean roundDue;
   private long paidUpAtNanos;
+  private long backlogSinceMs;
 
   UpkeepPacer(Loop loop, ClientUpkeep kind, int burst) {
     this.loop = loop;
@@ -52,7 +53,13 @@ final class UpkeepPacer {
   void submit(Asker asker) {
     if (waiting.add(asker) && !roundDue) {
       round();
+      backlogSinceMs = roundDue ? loop.millis() : 0;
     }
+  }
+
+  /** For how long some asker or other has been waiting. */
+  long backlogMs() {
+    return waiting.isEmpty() ? 0 : loop.millis() - backlogSinceMs;
   }
 
   /** Counts a question that did not wait its turn, such as a retry. */

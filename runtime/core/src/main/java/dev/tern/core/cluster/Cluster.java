@@ -84,5 +84,7 @@ public interface Cluster extends Routes {
 
   RegionClock clock();
 
+  WatcherDelays watcherDelays();
+
   DirectoryCheckPoll directoryCheck();
 }

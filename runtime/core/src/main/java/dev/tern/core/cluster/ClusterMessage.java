@@ -22,6 +22,7 @@ sealed interface ClusterMessage extends Message {
    * @param heardMs its {@link CoordinatorInfo#spokenAtMs}, or 0
    * @param formerLeasesMs how long leases may last that rest on its having heard another
    *     coordinator
+   * @param watchersWaitMs see {@link WatcherDelays}
    * @param news a topology that the host heard of before the coordinator did
    * @param deaf whether the host has long heard from nobody
    * @param mayRelay whether this run of the host has known its region to have deputies
@@ -38,6 +39,7 @@ sealed interface ClusterMessage extends Message {
       int heardTag,
       long heardMs,
       int formerLeasesMs,
+      int watchersWaitMs,
       ViewVersion known,
       ViewUpdate news,
       boolean draining,
@@ -69,6 +71,7 @@ sealed interface ClusterMessage extends Message {
           in.readVarLong(),
           in.readVarInt(),
           in.readVarLong(),
+          in.readVarInt(),
           in.readVarInt(),
           ViewVersion.read(in),
           ViewUpdate.read(in),
@@ -105,7 +108,8 @@ sealed interface ClusterMessage extends Message {
       out.writeVarLong(sentMs)
           .writeVarLong(heardTag)
           .writeVarLong(heardMs)
-          .writeVarLong(formerLeasesMs);
+          .writeVarLong(formerLeasesMs)
+          .writeVarLong(watchersWaitMs);
       known.write(out);
       news.write(out);
       out.writeByte(headroom.ordinal());
@@ -214,6 +218,7 @@ sealed interface ClusterMessage extends Message {
    * @param officeAgeMs how long ago the coordinator was heard
    * @param outOfTouchMs since the sender last had evidence of being with the bulk of its region
    * @param servedMs for how long the sender knows its region to have served without a break
+   * @param watchersWaitMs see {@link WatcherDelays}
    * @param clearedInMs the sender's {@link LeaseBarrier#inMs}
    * @param abroad assignments of other regions that a heartbeat wanted
    */
@@ -223,6 +228,7 @@ sealed interface ClusterMessage extends Message {
       int officeAgeMs,
       int outOfTouchMs,
       int servedMs,
+      int watchersWaitMs,
       long topologyVersion,
       long assignmentNumber,
       int clearedInMs,
@@ -237,6 +243,7 @@ sealed interface ClusterMessage extends Message {
       return new Report(
           Address.read(in),
           in.readBoolean() ? CoordinatorInfo.read(in) : null,
+          in.readVarInt(),
           in.readVarInt(),
           in.readVarInt(),
           in.readVarInt(),
@@ -266,7 +273,7 @@ sealed interface ClusterMessage extends Message {
         office.write(out);
       }
       out.writeVarLong(officeAgeMs).writeVarLong(outOfTouchMs).writeVarLong(servedMs);
-      out.writeVarLong(topologyVersion).writeVarLong(assignmentNumber);
+      out.writeVarLong(watchersWaitMs).writeVarLong(topologyVersion).writeVarLong(assignmentNumber);
       news.write(out.writeVarLong((long) clearedInMs - LeaseBarrier.NOT_YET));
       lease.write(out.writeList(abroad, Assignment::write));
       ClockReading.write(clock, out);
@@ -291,6 +298,7 @@ sealed interface ClusterMessage extends Message {
    * @param echoedMs the {@code sentMs} of the last ping received
    * @param heldMs how long ago that was, or {@link #NO_ECHO}
    * @param newsHeldMs the sender's {@link ShardHost#newsHeldMs}
+   * @param watchersWaitMs see {@link WatcherDelays}
    * @param hears the ids of the regions that answer the sender
    */
   record Ping(
@@ -303,6 +311,7 @@ sealed interface ClusterMessage extends Message {
       long echoedMs,
       int heldMs,
       int newsHeldMs,
+      int watchersWaitMs,
       BitSet hears,
       @Nullable ClockReading clock)
       implements ClusterMessage {
@@ -337,6 +346,7 @@ sealed interface ClusterMessage extends Message {
           in.readVarLong(),
           in.readVarInt(),
           in.readVarInt(),
+          in.readVarInt(),
           BitSet.valueOf(in.readBytes()),
           ClockReading.read(in));
     }
@@ -347,7 +357,7 @@ sealed interface ClusterMessage extends Message {
       known.write(out.writeVarLong(region).writeByte(kind.ordinal()));
       news.write(out);
       out.writeVarLong(sentMs).writeVarLong(echoedMs).writeVarLong(heldMs).writeVarLong(newsHeldMs);
-      out.writeBytes(hears.toByteArray());
+      out.writeVarLong(watchersWaitMs).writeBytes(hears.toByteArray());
       ClockReading.write(clock, out);
     }
   }

@@ -35,6 +35,7 @@ public final class Membership extends ViewRoutes implements Cluster {
   private final Loop loop;
   private final Member self;
   private final RegionClock clock;
+  private final WatcherDelays watcherDelays;
   private final RemoteRegions abroad;
   private final ViewSubscribers watchers;
   private final RollbackState storeTrust;
@@ -49,6 +50,7 @@ public final class Membership extends ViewRoutes implements Cluster {
     this.self =
         new Member(settings.self(), loop.random().nextLong(), settings.node(), settings.zone());
     this.clock = new RegionClock(loop, self.address());
+    this.watcherDelays = new WatcherDelays(loop);
     this.abroad =
         new RemoteRegions(
             loop,
@@ -56,6 +58,7 @@ public final class Membership extends ViewRoutes implements Cluster {
             self,
             chart,
             clock,
+            watcherDelays,
             this::tellListeners,
             this::retired,
             this::newsHeldMs,
@@ -85,6 +88,7 @@ public final class Membership extends ViewRoutes implements Cluster {
             clearance,
             abroad,
             clock,
+            watcherDelays,
             new DirectoryCheckPoll(loop, directory, chart));
   }
 
@@ -346,6 +350,11 @@ public final class Membership extends ViewRoutes implements Cluster {
   }
 
   @Override
+  public WatcherDelays watcherDelays() {
+    return watcherDelays;
+  }
+
+  @Override
   public long leftFormat3AtMs() {
     return leftFormat3AtMs;
   }
@@ -412,12 +421,14 @@ public final class Membership extends ViewRoutes implements Cluster {
       case Heartbeat heartbeat -> {
         if (isNeighbour(heartbeat.from().address())) {
           clock.heard(heartbeat.from().address(), heartbeat.clock(), true);
+          watcherDelays.heardHere(heartbeat.watchersWaitMs());
           started.attendance().heard(heartbeat);
         }
       }
       case Report report -> {
         if (isNeighbour(report.from())) {
           clock.heard(report.from(), report.clock(), true);
+          watcherDelays.heardHere(report.watchersWaitMs());
           started.attendance().heard(report);
           parts.clearance().learn(report.assignmentNumber(), report.clearedInMs());
         }

@@ -225,6 +225,7 @@ final class MembershipAgent {
         coordinator != null ? 0 : election.silenceMs(),
         touch.silenceMs(),
         tenant.servedMs(),
+        parts.watcherDelays().regionWaitMs(),
         chart.topology().version(),
         chart.assignment().number(),
         parts.clearance().inMs(),
@@ -270,6 +271,7 @@ final class MembershipAgent {
         coordinator == null || to.equals(self)
             ? election.leasesLeftMs(to)
             : (int) MembershipTimeouts.LONGEST_LEASE_MS,
+        parts.watcherDelays().regionWaitMs(),
         chart.known(),
         new ViewUpdate(ahead ? chart.topology() : null, null),
         draining,

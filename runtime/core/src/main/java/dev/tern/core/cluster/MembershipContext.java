@@ -18,6 +18,7 @@ record MembershipContext(
     LeaseBarrier clearance,
     RemoteRegions abroad,
     RegionClock regionClock,
+    WatcherDelays watcherDelays,
     DirectoryCheckPoll directoryCheck) {
   /** How many promotions lie behind this host's store. */
   int siteTerm() {

@@ -106,6 +106,7 @@ final class RemoteHost {
       boolean answer,
       RegionClock clock,
       int newsHeldMs,
+      int watchersWaitMs,
       BitSet hears,
       long nowMs) {
     sentAtMs = nowMs;
@@ -133,6 +134,7 @@ final class RemoteHost {
                 theirSentMs,
                 heldMs,
                 newsHeldMs,
+                watchersWaitMs,
                 hears,
                 !tellsTime
                     ? null

@@ -37,6 +37,7 @@ final class RemoteRegions {
   private final Member self;
   private final ClusterView chart;
   private final RegionClock clock;
+  private final WatcherDelays watcherDelays;
   private final Runnable ownersChanged;
   private final BooleanSupplier retired;
   private final IntSupplier newsHeld;
@@ -61,6 +62,7 @@ final class RemoteRegions {
       Member self,
       ClusterView chart,
       RegionClock clock,
+      WatcherDelays watcherDelays,
       Runnable ownersChanged,
       BooleanSupplier retired,
       IntSupplier newsHeld,
@@ -69,6 +71,7 @@ final class RemoteRegions {
     this.newsHeld = newsHeld;
     this.retired = retired;
     this.clock = clock;
+    this.watcherDelays = watcherDelays;
     this.loop = loop;
     this.network = network;
     this.self = self;
@@ -191,6 +194,7 @@ final class RemoteRegions {
     if (far != null && chart.region() != 0) {
       chart.knownAbroad(ping.known());
       clock.heard(ping.from(), ping.clock(), ping.timely(loop.millis()));
+      watcherDelays.heardAbroad(ping.watchersWaitMs());
       RemoteHost from = far.host(ping.from());
       far.heard(from, ping, loop.millis());
       for (RemoteRegion third : regions) {
@@ -221,7 +225,16 @@ final class RemoteRegions {
           .forEach(it -> hears.set(it.id));
     }
     int heldMs = Math.max(newsHeldMs, newsHeldFor.applyAsInt(far.id, host.peer()));
-    host.ping(self.address(), chart, known(far), answer, clock, heldMs, hears, nowMs);
+    host.ping(
+        self.address(),
+        chart,
+        known(far),
+        answer,
+        clock,
+        heldMs,
+        watcherDelays.regionWaitMs(),
+        hears,
+        nowMs);
   }
 
   private ViewVersion known(RemoteRegion far) {

@@ -127,6 +127,7 @@ public final class RemoteRoutes extends ViewRoutes {
         it.officeAgeMs(),
         it.outOfTouchMs(),
         it.servedMs(),
+        it.watchersWaitMs(),
         it.topologyVersion(),
         it.assignmentNumber(),
         it.clearedInMs(),

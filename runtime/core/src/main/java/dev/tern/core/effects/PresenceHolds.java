@@ -3,6 +3,7 @@ package dev.tern.core.effects;
 import dev.tern.core.ActorId;
 import dev.tern.core.Check;
 import dev.tern.core.call.LeasePlace;
+import dev.tern.core.cluster.WatcherDelays;
 import dev.tern.core.port.Loop;
 import dev.tern.core.shard.Shard;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -56,6 +57,8 @@ public final class PresenceHolds {
   private final Shard shard;
   private final Loop loop;
   private final Consumer<ActorId> wake;
+  private final WatcherDelays delays;
+  private final long openedAtMs;
 
   private final Long2ObjectLinkedOpenHashMap<Hold> holds = new Long2ObjectLinkedOpenHashMap<>(2);
 
@@ -74,6 +77,8 @@ public final class PresenceHolds {
     this.shard = shard;
     this.loop = shard.host().loop();
     this.wake = wake;
+    this.delays = shard.host().cluster().watcherDelays();
+    this.openedAtMs = loop.millis();
   }
 
   /** Takes a sign of life of a hold, and says whether there is such a one. */
@@ -100,6 +105,21 @@ public final class PresenceHolds {
   boolean expects(ActorId actor, byte[] arguments) {
     return unheard.getOrDefault(actor, Map.of()).values().stream()
         .anyMatch(it -> Arrays.equals(it, arguments));
+  }
+
+  /** Says that a lease has been given a time, until which this host must be listening. */
+  void listen() {
+    delays.listening().keepRunning();
+  }
+
+  /**
+   * For how much longer no lease may end, since its holder may not have been heard. A new shard
+   * does not know its watchers' gateways, so it waits for any that is behind.
+   */
+  long waitMs() {
+    listen();
+    boolean isNew = loop.millis() - openedAtMs < WatcherDelays.LONGEST_WAIT_MS;
+    return isNew ? delays.waitMs() : delays.ownWaitMs();
   }
 
   boolean knows(ActorId actor) {
@@ -200,17 +220,19 @@ public final class PresenceHolds {
   private void sweepLater() {
     if (!sweeping && !(holds.isEmpty() && untold.isEmpty())) {
       sweeping = true;
+      listen();
       loop.schedule(LeasePlace.inRoundsNanos(SWEEP_MS, loop.nanos()), () -> shard.run(this::sweep));
     }
   }
 
   private void sweep() {
     sweeping = false;
-    long nowMs = loop.millis();
+    // Whoever is to name a hold may be behind, or have yet to hear from its watchers.
+    long longestMs = delays.waitMs() > 0 ? WatcherDelays.LONGEST_WAIT_MS : SILENCE_MS;
     for (var each = holds.long2ObjectEntrySet().fastIterator(); each.hasNext(); ) {
       var entry = each.next();
       Hold hold = entry.getValue();
-      if (nowMs - hold.heardAtMs > SILENCE_MS) {
+      if (delays.listening().since(hold.heardAtMs) > longestMs) {
         hold.lease.aliveAtMs = Math.max(hold.lease.aliveAtMs, hold.heardAtMs);
         letGo(entry.getLongKey(), hold);
         each.remove();

@@ -95,8 +95,7 @@ final class HostDispatcher {
     this.intake = new AdmissionQueue(context.loop(), context.stats());
     this.arrivals = new ArrivalOrder(context.loop());
     this.desk =
-        new StandingQueries.Desk(
-            context.loop(), catalog, this::callForWatch, context.budgets().watched());
+        new StandingQueries.Desk(context, catalog, this::callForWatch, context.budgets().watched());
     ByteBudget unanswered = context.budgets().unanswered();
     this.ownAttempts =
         new OpenAttempts(context.loop(), context.stats(), CallMessage.REPLY_WITHIN_MS, unanswered);

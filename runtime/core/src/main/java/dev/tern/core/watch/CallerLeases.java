@@ -5,6 +5,8 @@ import dev.tern.core.call.CallMessage.Await;
 import dev.tern.core.call.CallMessage.Change;
 import dev.tern.core.call.LeasePlace;
 import dev.tern.core.call.Silences;
+import dev.tern.core.cluster.ListeningClock;
+import dev.tern.core.cluster.WatcherDelays;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Peer;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -20,11 +22,12 @@ import org.jspecify.annotations.Nullable;
  * costs no message.
  *
  * <p>A renewal is confirmed only while every message of the lease has come, once and in order, and
- * each of its watches is in its shard. Otherwise the caller starts another lease, and asks for all
- * its watches again. So both ends agree on what is watched, or soon will.
+ * each of its watches is in its shard. Otherwise the caller, which is told of a gap, starts another
+ * lease, and asks for all its watches again. So both ends agree on what is watched, or soon will.
  *
  * <p>Who has fallen silent is judged here, by the {@link Silences} of the renewals. So it makes no
- * difference whether a client falls silent, or its gateway, or one after the other.
+ * difference whether a client falls silent, or its gateway, or one after the other. Silence counts
+ * only while this host listens, and a gateway that is known to be behind gets longer.
  */
 public final class CallerLeases {
   private static final long SWEEP_MS = 500;
@@ -35,7 +38,15 @@ public final class CallerLeases {
    */
   private static final long GOODBYE_MS = 1000;
 
+  /** A message that is later than this was held up by more than a lost packet. */
+  private static final long HELD_UP_MS = 1500;
+
+  /** How much longer a caller may be silent that was behind when it was last heard. */
+  private static final long PATIENCE_MS = 12_000;
+
   private final Loop loop;
+  private final WatcherDelays delays;
+  private final ListeningClock listening;
 
   /** The longest unrenewed comes first. None is empty. */
   private final Long2ObjectLinkedOpenHashMap<Lease> leases = new Long2ObjectLinkedOpenHashMap<>();
@@ -45,8 +56,10 @@ public final class CallerLeases {
 
   private boolean sweeping;
 
-  CallerLeases(Loop loop) {
+  CallerLeases(Loop loop, WatcherDelays delays) {
     this.loop = loop;
+    this.delays = delays;
+    this.listening = delays.listening();
   }
 
   /** Takes a request, and returns what is to be done with its shard, or with none. */
@@ -58,6 +71,9 @@ public final class CallerLeases {
       sweepLater();
     }
     lease.take(from, await.place());
+    if (await.audience().silentMs() > 0) {
+      lease.noteIfRenewalIsHeldUp();
+    }
     Leased watcher = lease.watchers.get(await.watch());
     if (watcher == null || !watcher.question.equals(await.question())) {
       watcher = new Leased(lease, await);
@@ -82,37 +98,51 @@ public final class CallerLeases {
 
   public void renew(Peer from, CallMessage.Renew renew) {
     Lease lease = leases.get(renew.place().lease());
-    if (lease == null) {
+    Silences silences = renew.silences();
+    boolean behind = silences.behind();
+    if (lease != null) {
+      lease.take(from, renew.place());
+      behind |= lease.delayMs(silences) > HELD_UP_MS;
+      lease.behind = behind;
+    }
+    if (behind) {
+      delays.note();
+    }
+    if (lease == null || lease.broken) {
+      from.send(new CallMessage.Renewed(renew.place().declined()));
       return;
     }
-    lease.take(from, renew.place());
-    if (!lease.broken && lease.entering == 0) {
-      leases.getAndMoveToLast(lease.id);
-      lease.renewedAtMs = loop.millis();
+    leases.getAndMoveToLast(lease.id);
+    lease.renewedAtMs = loop.millis();
+    lease.everRenewed = true;
+    if (lease.entering == 0) {
       from.send(new CallMessage.Renewed(lease.nextPlace()));
-      lease.take(renew.silences());
     }
+    lease.take(silences);
   }
 
   private void sweepLater() {
     if (!sweeping && !leases.isEmpty()) {
       sweeping = true;
+      listening.keepRunning();
       loop.schedule(LeasePlace.inRoundsNanos(SWEEP_MS, loop.nanos()), this::sweep);
     }
   }
 
   private void sweep() {
-    long nowMs = loop.millis();
+    // First, so that a sweep that fails is not the last.
+    sweeping = false;
+    sweepLater();
     List<Lease> unrenewed = new ArrayList<>();
     for (Lease lease : leases.values()) {
-      if (nowMs - lease.renewedAtMs <= Silences.GONE_MS - Silences.LATE_MS) {
+      if (listening.since(lease.renewedAtMs) <= Silences.GONE_MS - Silences.LATE_MS) {
         break;
       }
       unrenewed.add(lease);
     }
     for (Lease lease : unrenewed) {
       lease.review();
-      if (nowMs - lease.renewedAtMs > Await.FORGOTTEN_AFTER_MS) {
+      if (lease.silentMs(lease.renewedAtMs) > Await.FORGOTTEN_AFTER_MS) {
         List.copyOf(lease.watchers.values()).forEach(Leased::close);
       }
     }
@@ -120,12 +150,6 @@ public final class CallerLeases {
       List.copyOf(lease.late).forEach(Leased::review);
     }
     withLate.removeIf(it -> it.late.isEmpty());
-    sweeping = false;
-    sweepLater();
-  }
-
-  private boolean isTooOld(long aliveAtMs) {
-    return loop.millis() - aliveAtMs > Silences.GONE_MS;
   }
 
   private final class Lease {
@@ -150,6 +174,14 @@ public final class CallerLeases {
     /** Whether that is too long ago. */
     boolean silent;
 
+    /** Whether its caller, or the way from there, was slow when it was last heard. */
+    boolean behind;
+
+    boolean everRenewed;
+
+    /** When its caller began it, plus the least time that a message has taken. */
+    long beganAtMs = renewedAtMs;
+
     Lease(long id, Peer caller) {
       this.id = id;
       this.caller = caller;
@@ -158,6 +190,36 @@ public final class CallerLeases {
     void take(Peer from, LeasePlace place) {
       caller = from;
       broken |= place.number() != ++received;
+    }
+
+    /** The measure creeps, for the two clocks may drift apart. */
+    long delayMs(Silences silences) {
+      long seemsBegunAtMs = loop.millis() - silences.leaseAgeMs();
+      beganAtMs = Math.min(beganAtMs + 1, seemsBegunAtMs);
+      return seemsBegunAtMs - beganAtMs;
+    }
+
+    /**
+     * A gateway's renewal waits behind the watches that it asked for before. Those of a new lease
+     * may be in any other here, where they seem silent until this host has read that far.
+     */
+    void noteIfRenewalIsHeldUp() {
+      if (loop.millis() - renewedAtMs > LeasePlace.RENEW_MS + HELD_UP_MS) {
+        behind = true;
+        delays.note();
+        if (!everRenewed && !broken) {
+          listening.missedSince(renewedAtMs);
+        }
+      }
+    }
+
+    long silentMs(long sinceMs) {
+      return listening.since(sinceMs)
+          - (behind ? Math.min(listening.since(renewedAtMs), PATIENCE_MS) : 0);
+    }
+
+    boolean isTooOld(long signAtMs) {
+      return silentMs(signAtMs) > Silences.GONE_MS;
     }
 
     LeasePlace nextPlace() {
@@ -229,7 +291,7 @@ public final class CallerLeases {
     }
 
     private boolean showsLife() {
-      return !lease.silent && !isTooOld(aliveAtMs());
+      return !lease.silent && !lease.isTooOld(aliveAtMs());
     }
 
     void close() {

@@ -23,6 +23,9 @@ final class PresenceReporter implements Peer {
   /** By then the actor has ended the hold for its silence. */
   private static final long LONGEST_GOODBYE_MS = 12_000;
 
+  /** Longer than any call is given once it has begun. */
+  private static final long HELD_UP_MS = 3000;
+
   /** What the actor was last told, and has confirmed. */
   private enum Told {
     UNKNOWN,
@@ -49,6 +52,7 @@ final class PresenceReporter implements Peer {
   /** From a report being sent to the end of any rest after it. */
   private boolean busy;
 
+  private long reportedAtMs;
   private int region;
 
   PresenceReporter(StandingQueries topics, WatchKey question, Consumer<Answer> onRejection) {
@@ -97,6 +101,9 @@ final class PresenceReporter implements Peer {
   }
 
   private void answered(Answer answer) {
+    if (present && nowMs() - reportedAtMs > HELD_UP_MS) {
+      topics.shard.host().cluster().watcherDelays().note();
+    }
     switch (answer) {
       case Answer.Confirmed it when it.result() instanceof byte[] result -> {
         region = new Input(result).readVarInt();
@@ -107,6 +114,7 @@ final class PresenceReporter implements Peer {
         busy = false;
         present = false;
         told = Told.GONE;
+        topics.rollCalls.list(this, false);
         expect(false);
         onRejection.accept(answer);
       }
@@ -122,12 +130,14 @@ final class PresenceReporter implements Peer {
   private void reportIfNews() {
     long nowMs = nowMs();
     Told truth = present ? Told.PRESENT : Told.GONE;
-    topics.rollCalls.list(this, present && told == Told.PRESENT);
+    // A hold that is in doubt may well be there, and must not end while the report waits.
+    topics.rollCalls.list(this, present && region != 0);
     expect(present && told != Told.PRESENT);
     if (busy || told == truth || (!present && nowMs - goneAtMs > LONGEST_GOODBYE_MS)) {
       return;
     }
     busy = true;
+    reportedAtMs = nowMs;
     told = Told.UNKNOWN;
     telling = truth;
     long silentMs = present ? 0 : Math.max(1, nowMs - aliveAtMs);

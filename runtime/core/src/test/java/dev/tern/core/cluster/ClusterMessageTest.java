@@ -73,6 +73,7 @@ final class ClusterMessageTest {
             0,
             0,
             0,
+            0,
             1,
             0,
             LeaseBarrier.NOT_YET,

@@ -11,7 +11,9 @@ import java.util.TreeMap;
 /**
  * The timers of one loop's sockets. Waking the loop costs more than writing to a socket, so they
  * run in batches. But a full node's would hold up its calls, so a round's batches are spread over
- * that round. Use it only on its loop.
+ * that round. A loop that is behind runs all that is overdue in one turn: with a batch a turn, its
+ * pings and heartbeats would fall ever further behind, and each end would take the other for dead.
+ * Use it only on its loop.
  */
 final class BeatRounds {
   /** A beat comes less than this before or after its time. */
@@ -38,20 +40,39 @@ final class BeatRounds {
   }
 
   private void runBatch() {
-    Map.Entry<Long, Queue<Runnable>> round = byRound.firstEntry();
-    Queue<Runnable> due = round.getValue();
-    int batches = Math.ceilDiv(due.size(), MOST_A_TURN);
     long nowMs = loop.millis();
     try {
-      for (int left = Math.ceilDiv(due.size(), batches); left > 0; left--) {
+      while (!byRound.isEmpty() && byRound.firstKey() + ROUND_MS <= nowMs) {
+        runFirst(byRound.firstEntry().getValue().size());
+      }
+      if (!byRound.isEmpty() && byRound.firstKey() <= nowMs) {
+        runFirst(Math.ceilDiv(byRound.firstEntry().getValue().size(), batchesLeft()));
+      }
+    } finally {
+      if (byRound.isEmpty()) {
+        wakeAt(Long.MAX_VALUE);
+      } else if (byRound.firstKey() > nowMs) {
+        wakeAt(byRound.firstKey());
+      } else {
+        wakeAt(nowMs + (byRound.firstKey() + ROUND_MS - nowMs) / (batchesLeft() + 1));
+      }
+    }
+  }
+
+  private int batchesLeft() {
+    return Math.ceilDiv(byRound.firstEntry().getValue().size(), MOST_A_TURN);
+  }
+
+  private void runFirst(int count) {
+    Map.Entry<Long, Queue<Runnable>> round = byRound.firstEntry();
+    Queue<Runnable> due = round.getValue();
+    try {
+      for (int left = count; left > 0; left--) {
         due.remove().run();
       }
     } finally {
       if (due.isEmpty()) {
         byRound.remove(round.getKey());
-        wakeAt(byRound.isEmpty() ? Long.MAX_VALUE : byRound.firstKey());
-      } else {
-        wakeAt(nowMs + (round.getKey() + ROUND_MS - nowMs) / batches);
       }
     }
   }

@@ -110,6 +110,7 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
     SocketToken token = new SocketToken(channel, loop, door.doorman());
     reads.onStranger(token::finishNow);
     this.pulse = new SocketPulse(channel, loop, door.beats(), this::writeSignals);
+    pulse.excuseWhile(reads::holdsBack);
     this.reads = reads;
     this.session = new SocketSession(this, door, token, pulse, admits, reads);
     this.among = door.open();

@@ -47,6 +47,11 @@ final class SocketThrottle extends ChannelInboundHandlerAdapter {
     caller = known;
   }
 
+  /** Whether the node itself has stopped reading, because the client is past its rate. */
+  boolean holdsBack() {
+    return throttle != null && throttle.paused();
+  }
+
   void expectPong() {
     freePongs++;
   }
@@ -97,6 +102,6 @@ final class SocketThrottle extends ChannelInboundHandlerAdapter {
       askedTooMuch = false;
       leastBehindBytes = Long.MAX_VALUE;
     }
-    channel.config().setAutoRead(!askedTooMuch && (throttle == null || !throttle.paused()));
+    channel.config().setAutoRead(!askedTooMuch && !holdsBack());
   }
 }

@@ -182,6 +182,37 @@ final class SocketPulseTest {
     assertThat(timesMs.stream().distinct()).hasSize(50);
   }
 
+  /** X10401. */
+  @Test
+  void aLoopWithLongTurnsStillKeepsUpWithThem() {
+    SlowLoop slow = new SlowLoop();
+    BeatRounds ofSlow = new BeatRounds(slow);
+    List<Long> lateMs = new ArrayList<>();
+    for (int i = 0; i < 14_000; i++) {
+      long dueMs = i / 4;
+      ofSlow.at(dueMs, () -> lateMs.add(slow.millis() - dueMs));
+    }
+
+    for (long ms = 0; ms < 4000; ms += 100) {
+      slow.turnAt(ms);
+    }
+
+    assertThat(lateMs).hasSize(14_000).allMatch(it -> it <= 100 + BeatRounds.ROUND_MS);
+  }
+
+  @Test
+  void aClientThatTheNodeDoesNotReadCountsAsAliveForThatLong() {
+    boolean[] throttled = {true};
+    pulse.excuseWhile(() -> throttled[0]);
+    watch();
+    loop.runTimer(20);
+    throttled[0] = false;
+    loop.runTimer(3);
+
+    assertThat(signsMs.getLast()).isEqualTo(70_000);
+    assertThat(channel.isOpen()).isTrue();
+  }
+
   @Test
   void anApplicationWithoutPresenceSendsNoMarkers() {
     EmbeddedChannel unpinged = new EmbeddedChannel();

@@ -62,7 +62,7 @@ final class MessagesFuzzTest {
         new CallMessage.Await(1, question, mark),
         new CallMessage.Unwatch(1, 4, new LeasePlace(2, 3)),
         new CallMessage.Renew(
-            new Silences(4, List.of(new Silences.Late(1, 5000))), new LeasePlace(2, 3)),
+            new Silences(4, List.of(new Silences.Late(1, 5000)), 900, true), new LeasePlace(2, 3)),
         new CallMessage.RollCall(List.of(1L), List.of(2L), List.of(3L)),
         new CallMessage.Change(1, new Answer.Confirmed(1, new byte[1]), mark),
         new RecoveryMessage.Request(1, 1, actor.shard(), new RecoveryRequest.Install(1, pointers)),
