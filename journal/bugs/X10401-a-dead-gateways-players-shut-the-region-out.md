@@ -7,10 +7,10 @@
 **Showed** Four nodes of one core held 42,000 players over TLS, and one was killed. After 70 s only half were connected, and `left` had run for thousands who had kept their sockets.
 
 **Cause** TLS was admitted at once, and the upgrade after it at two a turn, oldest first. So handshakes were paid for, and their clients gave up before the upgrade and dialled again.
-The busy loops also [fell ever further behind with their heartbeats](../listening.md#the-trace), so the players who had stayed gave up their sockets too.
+The busy loops also [fell ever further behind with their heartbeats](../listening.md#the-trace), so the players who had stayed gave up their sockets too. Those were closed four a turn, and meanwhile took the room of the living.
 
-**Fix** [A handshake waits before TLS](../handshakes.md), for rounds that follow the loops' lag, and nothing of it waits afterwards (`HandshakePacer`). A loop writes all its overdue heartbeats in one turn.
+**Fix** [A handshake waits before TLS](../handshakes.md), for rounds that follow the loops' lag, and nothing of it waits afterwards (`HandshakePacer`). A loop writes all its overdue heartbeats in one turn, and closes more sockets after a long one.
 
 **Cost** A node that is behind opens as few as 64 connections a second on each loop. A call or a probe on a new TLS connection waits among the crowd.
 
-**Test** `HandshakePacerTest`, `TlsGateTest` and `SocketPulseTest#aLoopWithLongTurnsStillKeepsUpWithThem`.
+**Test** `HandshakePacerTest`, `TlsGateTest`, `PacedQueueTest` and `SocketPulseTest#aLoopWithLongTurnsStillKeepsUpWithThem`.

@@ -11,6 +11,14 @@ import java.util.SequencedSet;
 public final class PacedQueue {
   public static final long ROUND_MS = 2;
 
+  /**
+   * A round that was held up has room for more, at a quarter of the usual pace. Otherwise a busy
+   * loop would keep its dead sockets for minutes, and they would take the room of the living.
+   */
+  private static final long MORE_ROOM_EVERY_MS = 4 * ROUND_MS;
+
+  private static final int MOST_TIMES_THE_ROOM = 32;
+
   private final Loop loop;
   private final int mostARound;
 
@@ -18,10 +26,13 @@ public final class PacedQueue {
   private final SequencedSet<Runnable> waiting = new LinkedHashSet<>();
 
   private int begun;
+  private int room;
+  private long roundAtMs;
 
   public PacedQueue(Loop loop, int mostARound) {
     this.loop = loop;
     this.mostARound = mostARound;
+    this.room = mostARound;
   }
 
   /** Runs it now if this round has room. */
@@ -35,8 +46,9 @@ public final class PacedQueue {
   }
 
   private void runSome() {
-    while (begun < mostARound && !waiting.isEmpty()) {
+    while (begun < room && !waiting.isEmpty()) {
       if (begun++ == 0) {
+        roundAtMs = loop.millis();
         loop.scheduleMs(ROUND_MS, this::nextRound);
       }
       waiting.removeFirst().run();
@@ -45,6 +57,8 @@ public final class PacedQueue {
 
   private void nextRound() {
     begun = 0;
+    long times = waiting.isEmpty() ? 1 : (loop.millis() - roundAtMs) / MORE_ROOM_EVERY_MS;
+    room = mostARound * Math.clamp(times, 1, MOST_TIMES_THE_ROOM);
     runSome();
   }
 }

@@ -12,6 +12,20 @@ import org.junit.jupiter.api.Timeout;
 
 @Timeout(60)
 class PacedQueueTest {
+  /** X10401. */
+  @Test
+  void aLoopWithLongTurnsDoesMoreInEach() {
+    SlowLoop loop = new SlowLoop();
+    PacedQueue queue = new PacedQueue(loop, 4);
+    List<Integer> closed = new ArrayList<>();
+    IntStream.range(0, 1000).forEach(i -> queue.submit(() -> closed.add(i)));
+
+    loop.turnAt(200);
+    assertThat(closed).hasSize(4 + 100);
+    loop.turnAt(202);
+    assertThat(closed).hasSize(4 + 100 + 4);
+  }
+
   @Test
   void aFewGoAtOnceAndTheRestInOrderUnlessWithdrawn() {
     try (ScriptedNode node = new ScriptedNode()) {
