@@ -42,6 +42,7 @@ final class MessagesFuzzTest {
             0,
             0,
             0,
+            0,
             ViewUpdate.NONE,
             Collections.nCopies(1000, Assignment.NONE),
             ClusterMessage.Lease.NONE,
