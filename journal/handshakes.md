@@ -14,6 +14,8 @@ In both, a node paid for TLS at once, and then kept the client waiting until he 
 
 A round is at most 250 ms, so a node that is always behind still lets some in. The newest goes first. In a queue that is longer than its clients' patience, the oldest first serves nobody.
 
+A probe over TLS looks like any player, and a minute of failed probes has Kubernetes restart the node. So addresses that have probed before get two more turns a round.
+
 ## Nodes
 
 A node's own dials had shared two threads with all who dialled it. Threads of their own are half of the cure, for the peer must also take them ahead of its clients, before it has seen a certificate.

@@ -11,6 +11,6 @@ The busy loops also [fell ever further behind with their heartbeats](../listenin
 
 **Fix** [A handshake waits before TLS](../handshakes.md), for rounds that follow the loops' lag, and nothing of it waits afterwards (`HandshakePacer`). A loop writes all its overdue heartbeats in one turn, and closes more sockets after a long one.
 
-**Cost** A node that is behind opens as few as 64 connections a second on each loop. A call or a probe on a new TLS connection waits among the crowd.
+**Cost** A node that is behind opens as few as 64 connections a second on each loop. A call on a new TLS connection waits among the crowd, and so does a probe that comes from the crowd's address.
 
 **Test** `HandshakePacerTest`, `TlsGateTest`, `PacedQueueTest` and `SocketPulseTest#aLoopWithLongTurnsStillKeepsUpWithThem`.

@@ -29,7 +29,8 @@ final class TlsGateTest {
   }
 
   private final EmbeddedChannel port = new EmbeddedChannel();
-  private final HandshakePacer oneARound = new HandshakePacer(port.eventLoop(), () -> 0, 1);
+  private final HandshakePacer oneARound =
+      new HandshakePacer(port.eventLoop(), () -> 0, 1, new ProberAddresses());
   private final Tls node;
   private final Tls client;
 

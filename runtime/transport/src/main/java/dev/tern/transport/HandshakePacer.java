@@ -26,6 +26,9 @@ public final class HandshakePacer {
   /** A thousand a second, on a node that keeps up. */
   private static final long LEAST_NANOS_EACH = 1_000_000;
 
+  /** Beyond the round's room, so that whoever poses as a prober takes nothing from the rest. */
+  private static final int PROBES_A_ROUND = 2;
+
   private static final AttributeKey<Boolean> LET_IN = AttributeKey.valueOf("tern-let-in");
 
   private record Waiting(long sinceNanos, Runnable begin) {}
@@ -33,13 +36,17 @@ public final class HandshakePacer {
   private final EventExecutor loop;
   private final LongSupplier lagNanos;
   private final int mostARound;
+  private final ProberAddresses probers;
 
   /** The port's {@link ConnectionLimiter} bounds them, since one that closes is withdrawn. */
   private final SequencedMap<Channel, Waiting> waiting = new LinkedHashMap<>();
 
   private int begun;
+  private int probes;
 
-  HandshakePacer(EventExecutor loop, LongSupplier lagNanos, int mostARound) {
+  HandshakePacer(
+      EventExecutor loop, LongSupplier lagNanos, int mostARound, ProberAddresses probers) {
+    this.probers = probers;
     this.loop = loop;
     this.lagNanos = lagNanos;
     this.mostARound = mostARound;
@@ -51,10 +58,18 @@ public final class HandshakePacer {
       begin.run();
     } else if (begun < mostARound) {
       letIn(channel, begin);
+    } else if (probes < PROBES_A_ROUND && probers.has(channel)) {
+      probes++;
+      letIn(channel, begin);
     } else {
       waiting.put(channel, new Waiting(loop.ticker().nanoTime(), begin));
       channel.closeFuture().addListener(_ -> waiting.remove(channel));
     }
+  }
+
+  /** Says that a channel has brought a probe, so that the next from its address need not wait. */
+  public void noteProbe(Channel channel) {
+    probers.add(channel);
   }
 
   private void letIn(Channel channel, Runnable begin) {
@@ -68,6 +83,7 @@ public final class HandshakePacer {
 
   private void nextRound() {
     begun = 0;
+    probes = 0;
     long oldestNanos = loop.ticker().nanoTime() - TimeUnit.MILLISECONDS.toNanos(LONGEST_WAIT_MS);
     while (!waiting.isEmpty() && waiting.firstEntry().getValue().sinceNanos - oldestNanos < 0) {
       waiting.pollFirstEntry().getKey().close();

@@ -13,8 +13,7 @@ import java.util.concurrent.atomic.AtomicLong;
  * the loops. Each kind of caller has threads of its own, so that no crowd holds up another kind.
  *
  * <p>What has begun is finished first. Of the rest the newest goes first, since its client has most
- * patience left, and a probe need not wait behind the crowd. A connection has one step here at a
- * time, so their limit bounds the queue.
+ * patience left. A connection has one step here at a time, so their limit bounds the queue.
  */
 public final class HandshakeQueue {
   private static final int QUARTER = Math.max(1, Runtime.getRuntime().availableProcessors() / 4);

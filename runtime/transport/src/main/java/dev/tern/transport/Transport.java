@@ -51,6 +51,7 @@ public final class Transport implements AutoCloseable {
 
   private final TransportSettings settings;
   private final Sockets sockets;
+  private final ProberAddresses probers = new ProberAddresses();
   private final TrafficCounters traffic = new TrafficCounters();
   private final @Nullable RateLimiter limiter;
   private final Map<Integer, Endpoint> endpoints = new ConcurrentHashMap<>();
@@ -117,7 +118,8 @@ public final class Transport implements AutoCloseable {
     PeerAuthenticator admission = new PeerAuthenticator(settings, doorman, transport.limiter);
     try {
       HandshakePacer pacer =
-          new HandshakePacer(transport.acceptor(), transport::lagNanos, CLIENTS_A_ROUND);
+          new HandshakePacer(
+              transport.acceptor(), transport::lagNanos, CLIENTS_A_ROUND, new ProberAddresses());
       Channel port =
           transport.accept(
               bind, channel -> transport.receive(Sockets.meet(channel), admission, pacer));
@@ -190,7 +192,7 @@ public final class Transport implements AutoCloseable {
 
   /** For the channels that {@link #accept} gave, and that this endpoint has adopted. */
   public HandshakePacer newPacerOn(Endpoint endpoint) {
-    return new HandshakePacer(endpoint.eventLoop(), this::lagNanos, PLAYERS_A_ROUND);
+    return new HandshakePacer(endpoint.eventLoop(), this::lagNanos, PLAYERS_A_ROUND, probers);
   }
 
   /** Of the slowest loop. A newcomer brings work for the hosts and the store too. */

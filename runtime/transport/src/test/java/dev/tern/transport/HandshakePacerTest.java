@@ -15,7 +15,8 @@ final class HandshakePacerTest {
   private final List<String> begun = new ArrayList<>();
   private long lagMs;
   private final HandshakePacer pacer =
-      new HandshakePacer(port.eventLoop(), () -> TimeUnit.MILLISECONDS.toNanos(lagMs), 2);
+      new HandshakePacer(
+          port.eventLoop(), () -> TimeUnit.MILLISECONDS.toNanos(lagMs), 2, new ProberAddresses());
 
   HandshakePacerTest() {
     port.freezeTime();
@@ -45,6 +46,17 @@ final class HandshakePacerTest {
     pass(2);
 
     assertThat(begun).containsExactly("a", "b", "a's upgrade", "d", "c");
+  }
+
+  /** Embedded channels all have one address. */
+  @Test
+  void aFewFromAnAddressThatHasProbedGetInBesideAFullRound() {
+    List.of("a", "b", "c").forEach(this::ask);
+
+    pacer.noteProbe(new EmbeddedChannel());
+    List.of("probe", "another", "one too many").forEach(this::ask);
+
+    assertThat(begun).containsExactly("a", "b", "probe", "another");
   }
 
   @Test

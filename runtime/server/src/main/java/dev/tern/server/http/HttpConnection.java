@@ -182,6 +182,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   private void route(OpenRequest exchange) {
+    String uri = exchange.request().uri();
+    if (uri.startsWith("/healthz") || uri.startsWith("/readyz")) {
+      router.sockets().handshakes().noteProbe(channel);
+    }
     byte[] body = exchange.takeBody();
     router.route(
         exchange.request(),
