@@ -26,7 +26,7 @@ Both guesses that had been made were mostly wrong. A clock that stops in pauses 
 
 | who may be behind | what is done |
 | --- | --- |
-| a gateway, with its pings | All that are overdue are written in one turn. |
+| a gateway, with its pings | All that are overdue are written in one turn, and those that the next turn would be late for. |
 | a gateway, with reading a throttled socket | Its player counts as alive meanwhile. |
 | a gateway or a host, by over 1 s | The stall is left out of every silence that it measures (`ListeningClock`). |
 | a gateway, with its renewals | It says that it is behind, or the host sees the delay. Its lease then gets 12 s more. |

@@ -22,13 +22,25 @@ final class BeatRounds {
   /** About a millisecond of writing. */
   private static final int MOST_A_TURN = 64;
 
+  /** Under the shortest time between two beats of one socket. */
+  private static final long MOST_LEAD_MS = 750;
+
   private final Loop loop;
   private final NavigableMap<Long, Queue<Runnable>> byRound = new TreeMap<>();
   private Loop.Timer timer = () -> {};
   private long wakeAtMs = Long.MAX_VALUE;
+  private long leadMs;
 
   BeatRounds(Loop loop) {
     this.loop = loop;
+  }
+
+  /**
+   * How much earlier beats come for now, since the next turn may be as late as this one was. A
+   * client whose heartbeat is late asks for one, which costs more, and then gives its socket up.
+   */
+  long leadMs() {
+    return leadMs;
   }
 
   void at(long dueMs, Runnable beat) {
@@ -40,7 +52,9 @@ final class BeatRounds {
   }
 
   private void runBatch() {
-    long nowMs = loop.millis();
+    long lateMs = loop.millis() - wakeAtMs;
+    leadMs = lateMs > ROUND_MS ? Math.min(lateMs, MOST_LEAD_MS) : 0;
+    long nowMs = loop.millis() + leadMs;
     try {
       while (!byRound.isEmpty() && byRound.firstKey() + ROUND_MS <= nowMs) {
         runFirst(byRound.firstEntry().getValue().size());
@@ -52,9 +66,9 @@ final class BeatRounds {
       if (byRound.isEmpty()) {
         wakeAt(Long.MAX_VALUE);
       } else if (byRound.firstKey() > nowMs) {
-        wakeAt(byRound.firstKey());
+        wakeAt(byRound.firstKey() - leadMs);
       } else {
-        wakeAt(nowMs + (byRound.firstKey() + ROUND_MS - nowMs) / (batchesLeft() + 1));
+        wakeAt(nowMs - leadMs + (byRound.firstKey() + ROUND_MS - nowMs) / (batchesLeft() + 1));
       }
     }
   }

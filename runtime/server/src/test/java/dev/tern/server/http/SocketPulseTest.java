@@ -200,6 +200,31 @@ final class SocketPulseTest {
     assertThat(lateMs).hasSize(14_000).allMatch(it -> it <= 100 + BeatRounds.ROUND_MS);
   }
 
+  /** A client asks for a heartbeat of 3.5 s, and pings after 4. */
+  @ParameterizedTest
+  @ValueSource(ints = {300, 690, 860, 1100})
+  void andItsHeartbeatsComeBeforeTheClientMissesThem(int turnMs) {
+    SlowLoop slow = new SlowLoop();
+    BeatRounds ofSlow = new BeatRounds(slow);
+    List<Long> writtenMs = new ArrayList<>(List.of(0L));
+    SocketPulse one =
+        new SocketPulse(channel, slow, ofSlow, (_, _, _) -> writtenMs.add(slow.millis()));
+    one.breakSilences(3500, () -> true);
+    one.owe();
+    for (long othersMs = 0; othersMs < 30_000; othersMs += 100) {
+      ofSlow.at(othersMs, () -> {});
+    }
+
+    for (long ms = 0; ms < 30_000; ms += turnMs) {
+      slow.turnAt(ms);
+    }
+
+    assertThat(writtenMs).hasSizeGreaterThan(7);
+    for (int i = 1; i < writtenMs.size(); i++) {
+      assertThat(writtenMs.get(i) - writtenMs.get(i - 1)).isBetween(2500L, 4000L);
+    }
+  }
+
   @Test
   void aClientThatTheNodeDoesNotReadCountsAsAliveForThatLong() {
     boolean[] throttled = {true};
