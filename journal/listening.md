@@ -43,6 +43,6 @@ Both guesses that had been made were mostly wrong. A clock that stops in pauses 
 
 ## What it costs
 
-`left` is late on a node that stalls, and up to 12 s later if a gateway dies while it is behind. Heartbeats, their answers and pings have one byte more, and renewals up to five. A loop with watchers has one more timer, twice a second.
+`left` is late on a node that stalls, and up to 12 s later if a gateway dies while it is behind. Renewals have up to five bytes more. Heartbeats, their answers and pings have two more while some node is behind. A loop with watchers has one more timer, twice a second.
 
 A node that is wholly silent for 7 s, or 19 s if it was known to be behind, is taken for dead. Nothing can tell it from one that is. A dead gateway's players who wait longer than 7 s to be let in elsewhere leave and join again: they are not connected meanwhile.

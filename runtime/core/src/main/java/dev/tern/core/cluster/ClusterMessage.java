@@ -15,6 +15,23 @@ import org.jspecify.annotations.Nullable;
 /** The {@link Protocol#CLUSTER} protocol. Any message may be lost, repeated or late. */
 sealed interface ClusterMessage extends Message {
   /**
+   * Of a message's flags: it has a {@code watchersWaitMs}, which in calm is 0 and takes no byte.
+   */
+  int HAS_WAIT = 128;
+
+  private static int flagOfWait(int waitMs) {
+    return waitMs == 0 ? 0 : HAS_WAIT;
+  }
+
+  private static int readWait(int flags, Input in) {
+    return (flags & HAS_WAIT) == 0 ? 0 : in.readVarInt();
+  }
+
+  private static Output writeWait(int waitMs, Output out) {
+    return waitMs == 0 ? out : out.writeVarLong(waitMs);
+  }
+
+  /**
    * From a host to its coordinator or deputy, which answers with a {@link Report}.
    *
    * @param sentMs the host's uptime
@@ -72,7 +89,7 @@ sealed interface ClusterMessage extends Message {
           in.readVarInt(),
           in.readVarLong(),
           in.readVarInt(),
-          in.readVarInt(),
+          readWait(flags, in),
           ViewVersion.read(in),
           ViewUpdate.read(in),
           (flags & DRAINING) != 0,
@@ -103,14 +120,14 @@ sealed interface ClusterMessage extends Message {
               | (deaf ? DEAF : 0)
               | (mayRelay ? MAY_RELAY : 0)
               | (strain == null ? 0 : HAS_STRAIN)
+              | flagOfWait(watchersWaitMs)
               | (pressed ? PRESSED : 0));
       from.write(out);
       out.writeVarLong(sentMs)
           .writeVarLong(heardTag)
           .writeVarLong(heardMs)
-          .writeVarLong(formerLeasesMs)
-          .writeVarLong(watchersWaitMs);
-      known.write(out);
+          .writeVarLong(formerLeasesMs);
+      known.write(writeWait(watchersWaitMs, out));
       news.write(out);
       out.writeByte(headroom.ordinal());
       if (strain != null) {
@@ -238,15 +255,18 @@ sealed interface ClusterMessage extends Message {
       @Nullable ClockReading clock)
       implements ClusterMessage {
     private static final int MOST_REGIONS = 100;
+    private static final int HAS_OFFICE = 1;
 
     static Report read(Input in) {
+      Address from = Address.read(in);
+      int flags = in.readByte();
       return new Report(
-          Address.read(in),
-          in.readBoolean() ? CoordinatorInfo.read(in) : null,
+          from,
+          (flags & HAS_OFFICE) == 0 ? null : CoordinatorInfo.read(in),
           in.readVarInt(),
           in.readVarInt(),
           in.readVarInt(),
-          in.readVarInt(),
+          readWait(flags, in),
           in.readVarLong(),
           in.readVarLong(),
           in.readVarInt() + LeaseBarrier.NOT_YET,
@@ -268,12 +288,12 @@ sealed interface ClusterMessage extends Message {
     @Override
     public void write(Output out) {
       from.write(out.writeByte(2));
-      out.writeBoolean(office != null);
+      out.writeByte((office == null ? 0 : HAS_OFFICE) | flagOfWait(watchersWaitMs));
       if (office != null) {
         office.write(out);
       }
       out.writeVarLong(officeAgeMs).writeVarLong(outOfTouchMs).writeVarLong(servedMs);
-      out.writeVarLong(watchersWaitMs).writeVarLong(topologyVersion).writeVarLong(assignmentNumber);
+      writeWait(watchersWaitMs, out).writeVarLong(topologyVersion).writeVarLong(assignmentNumber);
       news.write(out.writeVarLong((long) clearedInMs - LeaseBarrier.NOT_YET));
       lease.write(out.writeList(abroad, Assignment::write));
       ClockReading.write(clock, out);
@@ -336,17 +356,24 @@ sealed interface ClusterMessage extends Message {
     }
 
     static Ping read(Input in) {
+      Address from = Address.read(in);
+      int region = in.readVarInt();
+      int flags = in.readByte();
+      int kind = flags & ~HAS_WAIT;
+      if (kind >= Kind.values().length) {
+        throw new Malformed("no kind of ping is numbered " + kind);
+      }
       return new Ping(
-          Address.read(in),
-          in.readVarInt(),
-          in.readEnum(Kind.values()),
+          from,
+          region,
+          Kind.values()[kind],
           ViewVersion.read(in),
           ViewUpdate.read(in),
           in.readVarLong(),
           in.readVarLong(),
           in.readVarInt(),
           in.readVarInt(),
-          in.readVarInt(),
+          readWait(flags, in),
           BitSet.valueOf(in.readBytes()),
           ClockReading.read(in));
     }
@@ -354,10 +381,10 @@ sealed interface ClusterMessage extends Message {
     @Override
     public void write(Output out) {
       from.write(out.writeByte(4));
-      known.write(out.writeVarLong(region).writeByte(kind.ordinal()));
+      known.write(out.writeVarLong(region).writeByte(kind.ordinal() | flagOfWait(watchersWaitMs)));
       news.write(out);
       out.writeVarLong(sentMs).writeVarLong(echoedMs).writeVarLong(heldMs).writeVarLong(newsHeldMs);
-      out.writeVarLong(watchersWaitMs).writeBytes(hears.toByteArray());
+      writeWait(watchersWaitMs, out).writeBytes(hears.toByteArray());
       ClockReading.write(clock, out);
     }
   }
