@@ -171,9 +171,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       if (open.size() == 1
           && !exchange.answered()
           && router.doorFor(exchange.request()) instanceof WebSocketUpgrader door) {
-        Runnable upgrade = () -> upgrade(door);
-        channel.closeFuture().addListener(_ -> door.upgrades().withdraw(upgrade));
-        door.upgrades().submit(upgrade);
+        door.handshakes().submit(channel, () -> upgrade(door));
       } else if (exchange.complete()) {
         route(exchange);
       }
@@ -184,6 +182,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   private void route(OpenRequest exchange) {
+    String uri = exchange.request().uri();
+    if (uri.startsWith("/healthz") || uri.startsWith("/readyz")) {
+      router.sockets().handshakes().noteProbe(channel);
+    }
     byte[] body = exchange.takeBody();
     router.route(
         exchange.request(),
