@@ -8,7 +8,7 @@ var culture = (CultureInfo)CultureInfo.InvariantCulture.Clone();
 CultureInfo.DefaultThreadCurrentCulture = CultureInfo.CurrentCulture = culture;
 
 int failures = 0;
-foreach (Type suite in new[] { typeof(ValueTests), typeof(RepeatTests), typeof(ConnectionTests), typeof(ClusterTests) })
+foreach (Type suite in new[] { typeof(ValueTests), typeof(RepeatTests), typeof(BudgetTests), typeof(ConnectionTests), typeof(ClusterTests) })
 {
     foreach (MethodInfo test in suite.GetMethods(BindingFlags.Public | BindingFlags.Static).OrderBy(it => it.MetadataToken))
     {

@@ -14,8 +14,10 @@ export interface Reply {
   objection?: string;
   reason?: string;
   lost?: boolean;
-  /** For a doubt: whether asking again is in vain. */
+  /** For a doubt or a refusal: whether asking again is in vain. */
   final?: boolean;
+  /** For a refusal: whether a retry would add to an overload. */
+  overloaded?: boolean;
   /** In a heartbeat: the node will close the socket once its open calls are answered. */
   stopping?: boolean;
   /** For a query that threw: whether its view had tentative updates. */

@@ -84,10 +84,18 @@ namespace Tern.Wire
         {
             _inFlight = false;
             _floor?.Hear(reply);
+            if (Receipt == null && reply.Status is not ("refused" or "in_doubt"))
+            {
+                Session.Budget.Answered();
+            }
             if (reply.IsFinal)
             {
-                _doubtful = true;
+                _doubtful |= reply.Status == "in_doubt";
                 Fail(new RefusedException(reply.Reason ?? reply.Status));
+            }
+            else if (!MayRetry(reply))
+            {
+                Fail(reply.ToFailure());
             }
             else if (reply.Status is "refused" or "in_doubt")
             {
@@ -166,6 +174,10 @@ namespace Tern.Wire
             bool mayBeRepeat = _key is { IsGiven: true } && failure is RefusedException;
             _last.SetException(unknown || mayBeRepeat ? new InDoubtException(failure.Message, _key?.Text) : failure);
         }
+
+        /// <summary>Only a repeat can settle a doubt, and only a receipt can tell a verdict, so those need no budget.</summary>
+        private bool MayRetry(Reply reply) =>
+            !reply.IsOverloaded || _doubtful || Receipt != null || Session.Budget.Take(Session.Platform.SteadyMs);
 
         private void End(bool inDoubt)
         {

@@ -34,8 +34,11 @@ namespace Tern.Wire
         public string? Objection { get; private set; }
         public string? Reason { get; private set; }
         public bool Lost { get; private set; }
-        /// <summary>For a doubt: whether asking again is in vain.</summary>
+        /// <summary>For a doubt or a refusal: whether asking again is in vain.</summary>
         public bool IsFinal { get; private set; }
+
+        /// <summary>For a refusal: whether a retry would add to an overload.</summary>
+        public bool IsOverloaded { get; private set; }
 
         /// <summary>In a heartbeat: the node will close the socket once its open calls are answered.</summary>
         public bool NodeIsStopping { get; private set; }
@@ -110,6 +113,7 @@ namespace Tern.Wire
                 case "resultDropped": ResultDropped = json.ReadBoolean(); break;
                 case "lost": Lost = json.ReadBoolean(); break;
                 case "final": IsFinal = json.ReadBoolean(); break;
+                case "overloaded": IsOverloaded = json.ReadBoolean(); break;
                 case "stopping": NodeIsStopping = json.ReadBoolean(); break;
                 case "tentative": ThrewOnTentative = json.ReadBoolean(); break;
                 case "mark": Mark = json.ReadString(); break;

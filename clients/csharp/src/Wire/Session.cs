@@ -36,6 +36,7 @@ namespace Tern.Wire
         public CallbackQueue Callbacks { get; }
         public Connection Connection { get; }
         public KeyStreams Streams { get; } = new();
+        public RetryBudget Budget { get; } = new();
 
         /// <summary>The highest version that each multi-instance actor has told, which a new socket lacks.</summary>
         public Recent<long> Versions { get; } = new();
