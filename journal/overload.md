@@ -150,13 +150,47 @@ Eight runs of eight then passed, on `2cdc665`. The miss of rule 7 above did not 
 With two of three nodes killed, so that the store had no quorum, the survivor sent it at most 9 commits and
 checks a second, where it had sent about 230.
 
+## Sockets at a hot actor
+
+All of the above was shown with Java clients. Through sockets, a lobby at three times its load [served nothing, and stayed so](bugs/X10402-an-overloaded-lobby-serves-nothing.md).
+The rule since then: work is admitted before it is paid for, at the rate that it can be finished; nothing is begun for a caller who has gone; and every retry has a backoff and a budget.
+
+**A copy sheds its own line** (`BacklogShedder`). It serves a run for 1 ms and holds the rest, so the host's intake saw a millisecond of each run, and the line grew until every call ran as its time ended.
+To have the intake pay for whole runs was rejected without a trial: 256 updates of 1 ms would hold the loop, and its heartbeats. Repeats that one read sets free go in slices too, under the same rule.
+A repeat whose verdict is in the archive is refused while such reads queue for over 250 ms. Those reads alone kept the lobby down once the load had gone.
+
+**A gateway follows what the actor finishes** (`ActorWindows`).
+
+| option | verdict |
+| --- | --- |
+| 256 calls for each actor | A trial ended the collapse. But an actor 300 ms away would get 850 calls a second from a loop. |
+| The measured rate, times a target wait | Not built. It needs the wait of an idle actor, which a slow disk or a move changes, and it then spirals down. |
+| **No bound until the host refuses, and then nine calls for eight that end** | Chosen. It assumes no rate or distance, and costs nothing in calm. |
+
+It is kept for each method, since a copy whose journal is full still answers queries. Its first version forgot after 500 ms. A window that has been emptied takes about eight waits of 100 ms to fill the line again, so it lapsed each time, and the host was sent twice what it finished.
+
+**A call bears its deadline** (`CallDeadline`). The region's date may be seconds off, so the call has its sender's own time, and what is left. A host takes the quickest call of a connection in the last 5 to 10 s to have come at once (`CallerClocks`).
+That errs on the late side, unless the sender's clock has stood still. A caller that is told "too late" in time sends the call again without a deadline. It costs five bytes a call, or a run.
+
+**Retries have a budget, on both sides of a socket.** gRPC's tokens would fail most calls of a busy client at one pause of its node, and would not bind a player who calls seldom. So retries are free for the first 2 s of an overload, and then there is one for ten answers.
+Only refusals for overload count, so a failover is ridden out as before. My first defence against clients with no budget was to tell their refusals 1.5 s late. That cut 70,000 attempts a second only to 52,000, and the lobby stayed down.
+But the released clients give up a call whose refusal says `final`. So a node keeps the budget for them, and the delay is left for a client that heeds nothing.
+
+**A gateway that is itself behind** let calls in up to 750 ms late, and then gave all of them up, in doubt. A third of the players got nothing, at the calm load. While it gives calls up, it now refuses from 250 ms.
+
+The figures are in [the bug's page](bugs/X10402-an-overloaded-lobby-serves-nothing.md).
+
+The other queues and retries were read against the rule. Letters wait from 0.1 to 3.2 s, a task's calls from 0.1 to 30 s, and questions after verdicts from 1 to 4 s. None has more than one attempt open.
+A watch's query and a trade's decision are repeated after a fixed 200 ms, one at a time, and the former within a twentieth of the loop. Those were left.
+
 ## Not done
 
+- A call that is forwarded to another region does not take its deadline along. It has 1.1 s there.
+- A gateway does not take back a call whose socket has closed, or that it has given up early. Such a call may still begin within its 1.5 s.
+- An actor that answers nothing has no window. Its calls wait out their 1.5 s, within the gateway's bounds for all.
 - A task's nested calls are refused like any other, which wastes the parent's work.
 - A caller is a token's subject. In an open cluster it is a connection, so there all the HTTP clients of one gateway loop are one caller to it. The refusals of cold calls,
   and those for too many calls in hand, are still blind.
 - A refusal is not free. The cheaper the calls, the more of the loop goes to refusing clients that retry
-  without a budget. The Java client has one by default. A caller that refused calls itself while its host is shedding
-  would save nearly all of that; it is not built.
-- A sequencer's work is never shed, since its updates are already accepted. Overload by multi-instance
-  updates alone was not tried.
+  without a budget. The Java client has one by default. A gateway refuses a hot actor's calls itself, but not those of many actors on one busy host.
+- A sequencer's work is never shed, since its updates are already accepted.

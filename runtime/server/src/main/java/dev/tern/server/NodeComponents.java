@@ -2,7 +2,6 @@ package dev.tern.server;
 
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.caller.Caller;
-import dev.tern.core.caller.CallerSettings;
 import dev.tern.core.cluster.NodeBuild;
 import dev.tern.core.cluster.RemoteRoutes;
 import dev.tern.core.cluster.Routes;
@@ -176,7 +175,7 @@ record NodeComponents(
   }
 
   private static Gateway gateway(Endpoint loop, Routes routes) {
-    Caller caller = new Caller(loop, loop, routes, CallerSettings.withinHost());
+    Caller caller = Caller.forGateway(loop, loop, routes);
     loop.listen(Protocol.CALL, (_, message) -> caller.receive(CallMessage.read(message)));
     return new Gateway(loop, caller, routes);
   }

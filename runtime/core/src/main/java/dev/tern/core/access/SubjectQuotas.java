@@ -49,4 +49,11 @@ public final class SubjectQuotas {
   void giveBack(String subject, int weight) {
     bytesOf.computeIfPresent(subject, (_, bytes) -> bytes == weight ? null : bytes - weight);
   }
+
+  /** Whether an answer only says that its own subject asks too much at once. */
+  public static boolean isRefusal(Answer answer) {
+    return answer.equals(USED_UP)
+        || answer.equals(TOO_MANY_NUMBERS)
+        || answer.equals(FLOOR_TOO_LOW);
+  }
 }

@@ -84,6 +84,7 @@ final class RunCodec {
         && call.trace() == null
         && call.repeated() == last.repeated()
         && call.era() == last.era()
+        && call.deadline() == last.deadline()
         && mayBeFollowed(last);
   }
 
@@ -146,7 +147,8 @@ final class RunCodec {
         last.caller(),
         last.bornMs() + in.readVarLong(),
         resultMark,
-        null);
+        null,
+        last.deadline());
   }
 
   private static Call readPooled(Call last, Input in) {
@@ -168,7 +170,8 @@ final class RunCodec {
         in.readString(),
         in.readVarLong(),
         last.resultMark(),
-        Pooling.Key.read(in));
+        Pooling.Key.read(in),
+        last.deadline());
   }
 
   static void writeReplies(List<Reply> replies, Output out) {

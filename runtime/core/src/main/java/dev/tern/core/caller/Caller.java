@@ -56,6 +56,13 @@ public final class Caller implements Tern {
     this(loop, network, routes, settings, false);
   }
 
+  /** A node's caller for HTTP and sockets. */
+  public static Caller forGateway(Loop loop, Network network, Routes routes) {
+    Caller caller = new Caller(loop, network, routes, CallerSettings.withinHost());
+    caller.boundOverloadedActors();
+    return caller;
+  }
+
   /** A host's caller for letters, tasks and trades; see {@link CallMessage#isOfActor}. */
   public static Caller forActors(Loop loop, Network network, Routes routes) {
     return new Caller(loop, network, routes, CallerSettings.withinHost(), true);
@@ -305,7 +312,7 @@ public final class Caller implements Tern {
     Consumer<Answer> ending = answer -> listener.accept(CallMessage.Change.ending(0, answer));
     if (watches.count() >= MOST_WATCHES) {
       decline(ending, TOO_MANY_WATCHES);
-    } else if (admits(actorOf(query), query, ending)) {
+    } else if (isSound(actorOf(query), query, ending) && hasRoom(false, ending)) {
       return watches.add(query, after, listener);
     }
     return () -> {};
@@ -315,6 +322,18 @@ public final class Caller implements Tern {
   public void paceUpkeep() {
     courier.questions.limit();
     courier.renewals.limit();
+  }
+
+  /** For a gateway: from here on, passes an overloaded actor little more than it finishes. */
+  public void boundOverloadedActors() {
+    courier.windows.enable();
+  }
+
+  /** Why a call that a client makes again must give way to new calls of its actor, or null. */
+  public @Nullable Answer refusalOfRetry(Request request) {
+    return courier.windows.isEmpty()
+        ? null
+        : courier.windows.refusalOfRetry(actorOf(request), request, loop.millis());
   }
 
   /** Bounds the latest values of all watches together. Past that, one whose value grows ends. */
@@ -492,6 +511,18 @@ public final class Caller implements Tern {
   }
 
   private boolean admits(ActorId actor, Request request, Consumer<Answer> listener) {
+    if (!isSound(actor, request, listener) || !hasRoom(mayBeTentative(request), listener)) {
+      return false;
+    }
+    if (!courier.windows.isEmpty()
+        && courier.windows.admit(actor, request, loop.millis()) instanceof Answer refusal) {
+      decline(listener, refusal);
+      return false;
+    }
+    return true;
+  }
+
+  private boolean isSound(ActorId actor, Request request, Consumer<Answer> listener) {
     if (TaskKey.isOn(request)) {
       decline(listener, TaskKey.MISUSED);
       return false;
@@ -506,7 +537,7 @@ public final class Caller implements Tern {
           tooLarge("the arguments have", request.arguments().length, Limits.ARGUMENT_BYTES));
       return false;
     }
-    return hasRoom(mayBeTentative(request), listener);
+    return true;
   }
 
   private boolean hasRoom(boolean mayBeTentative, Consumer<Answer> listener) {

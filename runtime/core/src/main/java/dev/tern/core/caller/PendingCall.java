@@ -92,7 +92,8 @@ class PendingCall extends PendingRequest {
         it.caller(),
         bornMs,
         it.method().resultMark(),
-        pooling);
+        pooling,
+        deadline);
   }
 
   @Override

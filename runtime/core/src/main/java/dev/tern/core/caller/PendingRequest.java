@@ -46,6 +46,12 @@ abstract class PendingRequest {
   /** For a task, the era of the latest restore that was known of at the last attempt. */
   int era;
 
+  /** The {@link dev.tern.core.call.CallDeadline} of the last attempt. */
+  long deadline;
+
+  /** Whether a host has taken that for passed when it had not. */
+  boolean misjudged;
+
   boolean inFlight;
   long sentNanos;
 

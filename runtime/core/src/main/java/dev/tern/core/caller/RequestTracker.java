@@ -6,6 +6,7 @@ import dev.tern.api.spi.Answer.Refused;
 import dev.tern.core.Limits;
 import dev.tern.core.call.AnswerCodec;
 import dev.tern.core.call.CallDates;
+import dev.tern.core.call.CallDeadline;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.call.ClientUpkeep;
 import dev.tern.core.cluster.Routes;
@@ -68,6 +69,7 @@ final class RequestTracker {
 
   final UpkeepPacer questions;
   final UpkeepPacer renewals;
+  final ActorWindows windows = new ActorWindows();
 
   private final Loop loop;
   private final Network network;
@@ -157,6 +159,7 @@ final class RequestTracker {
       land(exchange, answer);
       exchange.closed = true;
       open.remove(exchange.serial);
+      windows.ended(exchange, answer);
       if (order.leave(exchange) instanceof PendingRequest next) {
         attempt(next, loop.nanos());
       }
@@ -292,6 +295,11 @@ final class RequestTracker {
     exchange.attempts++;
     exchange.era = exchange.isTask() ? routes.topology().era() : 0;
     exchange.region = region;
+    // An actor repeats its calls until they are answered, so one that comes late is still of use.
+    exchange.deadline =
+        exchange.misjudged || forActors
+            ? CallDeadline.NONE
+            : CallDeadline.of(toMs(nanos), exchange.openedMs + settings.deadlineMs() - toMs(nanos));
     if (link == null || !isDated(exchange, toMs(nanos)) || !sendOrGather(exchange, link)) {
       couldNotSend(exchange);
       return false;
@@ -378,6 +386,12 @@ final class RequestTracker {
     if (refusal.cause() == Cause.NOT_OWNER) {
       routes.doubt(exchange.actor.shard());
       reroute(exchange);
+    } else if (refusal.equals(CallDeadline.PASSED) && !exchange.misjudged) {
+      exchange.misjudged = true;
+      waiting.add(exchange, loop.millis());
+    } else if (refusal.cause() == Cause.OVERLOADED
+        && windows.boundsAfter(refusal, exchange, loop.millis())) {
+      giveUp(exchange);
     } else if (tooLateToRepeat(exchange)) {
       giveUp(exchange);
     } else if (refusal.cause() == Cause.OVERLOADED

@@ -8,12 +8,13 @@ import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.SlowCalls;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Holds a copy's calls, briefly and in order, until it is fit to answer them. They wait for a cold
  * copy's first push, for a rebase of the view, for the store or the region to say that the epoch is
  * still this host's, for a neighbour to know what is shown, for the pause after a stop, and for
- * {@link SlowCalls}.
+ * {@link SlowCalls}. What a run has left after one slice waits here too.
  */
 final class HeldCalls {
 
@@ -40,6 +41,10 @@ final class HeldCalls {
   private final Consumer<CallAttempt> serve;
   private final Runnable look;
   private final ArrayDeque<Held> held = new ArrayDeque<>(0);
+
+  /** Null until a call has been held. */
+  private @Nullable BacklogShedder shedder;
+
   private int burst;
   private boolean thawing;
   private boolean looking;
@@ -181,6 +186,10 @@ final class HeldCalls {
     do {
       CallAttempt attempt = next;
       next = attempt.leaveRun();
+      if (shedder != null) {
+        long nowMs = Math.floorDiv(nowNanos, 1_000_000);
+        shedder.shedIfLate(attempt, nowMs - arrivedMs, nowMs);
+      }
       view.callsAreTimed(next != null);
       serve.accept(attempt);
       view.callsAreTimed(false);
@@ -197,6 +206,7 @@ final class HeldCalls {
 
   private void serveOldest() {
     Held oldest = held.remove();
+    shedder = shedder == null ? new BacklogShedder(shard.host().stats()) : shedder;
     serve(oldest.attempt(), oldest.news(), oldest.arrivedMs());
   }
 

@@ -37,8 +37,8 @@ record RepeatCheck(
     if (attempt.answered()) {
       return;
     }
-    if (!call.named() && numbered.lookUpWouldStall(call)) {
-      attempt.answer(StreamQueues.LOOKUP_GIVEN_UP);
+    if (!call.named() && numbered.refusalOfLookUp(call) instanceof Answer refusal) {
+      attempt.answer(refusal);
     } else if (!call.named() && attempt.call().pooling() instanceof Pooling.Page page) {
       queueWithPage(attempt, page, position == null ? call.client() : position.stream());
     } else if (mayHaveAlias(call)) {
@@ -56,7 +56,8 @@ record RepeatCheck(
       queues.add(
           position.stream(),
           attempt,
-          numberedStep(call, position.stream(), archived -> updateNumbered(attempt, archived)));
+          numberedStep(
+              attempt, call, position.stream(), archived -> updateNumbered(attempt, archived)));
     }
   }
 
@@ -67,7 +68,7 @@ record RepeatCheck(
             .outcomes()
             .lookUp(receipts.key(attempt.call().id()), Receipts.unheardOf(attempt.call()));
     if (!lookup.known()) {
-      lookup.whenKnown(copy.pinned(() -> queues.advance(stream)));
+      lookup.whenKnown(copy.pinned(() -> queues.resume(stream, copy)));
     }
     return new StreamQueues.Step() {
       @Override
@@ -95,10 +96,11 @@ record RepeatCheck(
     CallId call = attempt.call().id();
     OutcomeStore.Lookup alias = shard.outcomes().lookUp(receipts.key(NumberedKey.aliasOf(call)));
     if (!alias.known()) {
-      alias.whenKnown(copy.pinned(() -> queues.advance(stream)));
+      alias.whenKnown(copy.pinned(() -> queues.resume(stream, copy)));
     }
     StreamQueues.Step byNumber =
         numberedStep(
+            attempt,
             call,
             stream,
             archived -> {
@@ -128,7 +130,7 @@ record RepeatCheck(
       return;
     }
     if (!page.known()) {
-      page.whenKnown(copy.pinned(() -> queues.advance(stream)));
+      page.whenKnown(copy.pinned(() -> queues.resume(stream, copy)));
     }
     queues.add(
         stream,
@@ -158,13 +160,15 @@ record RepeatCheck(
       CallAttempt attempt, PooledKeys.Lookup page, long stream) {
     CallId key = attempt.call().id();
     if (page.find(key) instanceof KeyPage.Entry it) {
-      return numberedStep(it.number(), stream, archived -> repeatOfPooled(attempt, it, archived));
+      return numberedStep(
+          attempt, it.number(), stream, archived -> repeatOfPooled(attempt, it, archived));
     }
     // A sealed shard pools no more.
     if (mayHaveAlias(key)) {
       return stepWithAlias(attempt, stream);
     }
     return numberedStep(
+        attempt,
         key,
         stream,
         archived -> {
@@ -203,13 +207,17 @@ record RepeatCheck(
 
   /** What the archive gives is soon out of date, so it is read only in the update's turn. */
   private StreamQueues.Step numberedStep(
-      CallId call, long stream, Consumer<@Nullable VerdictRuns> serve) {
+      CallAttempt attempt, CallId call, long stream, Consumer<@Nullable VerdictRuns> serve) {
     return new StreamQueues.Step() {
       private boolean reading;
       private boolean served;
 
       @Override
       public boolean tryServe() {
+        if (!reading && numbered.refusalOfLookUp(call) instanceof Answer refusal) {
+          attempt.answer(refusal);
+          return true;
+        }
         if (!reading) {
           numbered.lookUp(call, this::found);
           reading = true;
@@ -221,7 +229,7 @@ record RepeatCheck(
         serve.accept(archived);
         served = true;
         if (reading) {
-          queues.advance(stream);
+          queues.resume(stream, copy);
         }
       }
     };

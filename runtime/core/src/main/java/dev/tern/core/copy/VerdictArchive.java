@@ -32,6 +32,9 @@ final class VerdictArchive {
   /** By then the calls that wait for a read have run out of time. */
   private static final int OVERDUE_MS = 2500;
 
+  private static final int FEW_READS = 16;
+  private static final int LONGEST_WAIT_MS = 250;
+
   /** What the archive holds of one client's numbers from {@code start} up to {@code end}. */
   static final class Excerpt {
     final VerdictRuns runs = new VerdictRuns();
@@ -61,6 +64,7 @@ final class VerdictArchive {
   private final Activation activation;
   private final Runnable emptied;
   private final List<Excerpt> reading = new ArrayList<>(0);
+  private long lastReadMs = Long.MIN_VALUE;
 
   /**
    * {@code emptied} hears that a sweep has left nothing of an extent, so the header has changed.
@@ -97,6 +101,15 @@ final class VerdictArchive {
   boolean overdue() {
     return !reading.isEmpty()
         && shard.host().loop().millis() - reading.getFirst().askedMs > OVERDUE_MS;
+  }
+
+  /** Whether the store answers, and yet reads have long to wait for their turns. */
+  boolean swamped() {
+    if (reading.size() < FEW_READS) {
+      return false;
+    }
+    long sinceMs = shard.host().loop().millis() - LONGEST_WAIT_MS;
+    return reading.getFirst().askedMs < sinceMs && lastReadMs > sinceMs;
   }
 
   /** Reads the page of a number, and up to so many in all. The excerpt is good for that turn. */
@@ -197,6 +210,7 @@ final class VerdictArchive {
   }
 
   private void take(Excerpt excerpt, Store.Page page) {
+    lastReadMs = shard.host().loop().millis();
     int runsBefore = excerpt.runs.list().size();
     for (Store.Entry entry : page.entries()) {
       if (excerpt.runs.list().size() - runsBefore >= READ_RUNS) {

@@ -225,11 +225,15 @@ final class VerdictStore {
   }
 
   /**
-   * Whether a {@link #lookUp} would wait behind reads that are overdue. It would hold its call long
-   * after that was answered, and had given its memory back to the host's budget.
+   * What to tell a call whose {@link #lookUp} would wait behind too many reads, or overdue ones. It
+   * would be held long after it was answered, and had given its memory back to the host's budget.
    */
-  boolean lookUpWouldStall(CallId call) {
-    return archive.overdue() && !atHand(call);
+  @Nullable Answer refusalOfLookUp(CallId call) {
+    boolean overdue = archive.overdue();
+    if (!(overdue || archive.swamped()) || atHand(call)) {
+      return null;
+    }
+    return overdue ? StreamQueues.LOOKUP_GIVEN_UP : PooledKeys.TOO_MANY_READS;
   }
 
   /** Gives what the archive holds around an update, at once if that is nothing. */

@@ -1,7 +1,9 @@
 package dev.tern.core.host;
 
 import dev.tern.api.spi.Answer;
+import dev.tern.core.access.AuthorizedConnection;
 import dev.tern.core.call.CallMessage;
+import dev.tern.core.call.LoadShares;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Peer;
 import dev.tern.core.shard.CallAttempt;
@@ -57,7 +59,7 @@ final class AdmissionQueue {
   private final ArrayDeque<Waiting> queue = new ArrayDeque<>();
   private final ArrayDeque<Runnable> own = new ArrayDeque<>();
   private boolean inOwnCall;
-  private final LoadShares shares = new LoadShares();
+  private final LoadShares shares = new LoadShares(0);
   private long sparedNanos;
   private boolean inTurn;
   private boolean sliceDue;
@@ -84,9 +86,11 @@ final class AdmissionQueue {
     if (inOwnCall || !behind()) {
       return false;
     }
-    shares.add(call, from, nanosACall);
+    shares.add(call.actor(), callerOf(call, from), nanosACall);
     boolean hopeless = shedding && queue.size() * nanosACall > WAIT_WHILE_SHEDDING_NANOS * 3 / 4;
-    if (hopeless && sparedNanos < SPARED_NANOS && shares.isLight(call, from)) {
+    if (hopeless
+        && sparedNanos < SPARED_NANOS
+        && shares.isLight(call.actor(), callerOf(call, from))) {
       sparedNanos += nanosACall;
       return false;
     }
@@ -96,6 +100,11 @@ final class AdmissionQueue {
       shedAtNanos = lastReadingNanos;
     }
     return hopeless;
+  }
+
+  /** Whether a call would be spared where others are shed, and so must not share their run. */
+  boolean spares(CallMessage.Call call, Peer from) {
+    return shedding && !queue.isEmpty() && shares.isLight(call.actor(), callerOf(call, from));
   }
 
   private boolean behind() {
@@ -203,7 +212,8 @@ final class AdmissionQueue {
     Peer from = next.attempt().from();
     if (shedding
         && waitedNanos > WAIT_WHILE_SHEDDING_NANOS
-        && (waitedNanos > LIGHT_WAIT_NANOS || !shares.isLight(call, from))) {
+        && (waitedNanos > LIGHT_WAIT_NANOS
+            || !shares.isLight(call.actor(), callerOf(call, from)))) {
       stats.add(HostStats.Event.CALL_SHED);
       shedAtNanos = lastReadingNanos;
       next.attempt().answer(SHED);
@@ -212,9 +222,15 @@ final class AdmissionQueue {
     next.start().run();
     long tookNanos = advanceClock();
     if (behind()) {
-      shares.add(call, from, tookNanos);
+      shares.add(call.actor(), callerOf(call, from), tookNanos);
     }
     return true;
+  }
+
+  /** The token's subject, over however many connections; or without one, the connection. */
+  private static Object callerOf(CallMessage.Call call, Peer from) {
+    String name = from instanceof AuthorizedConnection client ? client.subject() : call.caller();
+    return name.isEmpty() ? from : name;
   }
 
   private long advanceClock() {

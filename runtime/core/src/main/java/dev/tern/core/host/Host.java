@@ -8,7 +8,6 @@ import dev.tern.core.ActorId;
 import dev.tern.core.budget.HostBudgets;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.caller.Caller;
-import dev.tern.core.caller.CallerSettings;
 import dev.tern.core.cluster.Cluster;
 import dev.tern.core.cluster.Headroom;
 import dev.tern.core.cluster.ShardHost;
@@ -153,7 +152,7 @@ public final class Host implements ShardHost {
     relief = new HeapRelief(loop, budgets);
     callers =
         new HostCallers(
-            new Caller(loop, network, cluster, CallerSettings.withinHost()),
+            Caller.forGateway(loop, network, cluster),
             Caller.forActors(loop, withNeeds, cluster),
             withNeeds);
     slots = new HostedShards(context, settings, new Landlord());

@@ -12,6 +12,7 @@ import dev.tern.core.Limits;
 import dev.tern.core.access.AccessPolicy;
 import dev.tern.core.access.AuthorizedConnection;
 import dev.tern.core.budget.ByteBudget;
+import dev.tern.core.call.CallDeadline;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.call.UpdateReceipt;
 import dev.tern.core.data.StateQuery;
@@ -76,6 +77,7 @@ final class HostDispatcher {
   private final CallMeters meters;
   private final AdmissionQueue intake;
   private final ArrivalOrder arrivals;
+  private final CallerClocks clocks = new CallerClocks();
   private final StandingQueries.Desk desk;
   private final OpenAttempts ownAttempts;
   private final OpenAttempts forwardedAttempts;
@@ -277,9 +279,17 @@ final class HostDispatcher {
     long nowMs = context.loop().millis();
     CallAttempt first = null;
     CallAttempt last = null;
+    boolean firstSpared = false;
     for (CallMessage.Call call : calls) {
       if (open(from, call, type.method(call.method()), null, nowMs, replies)
           instanceof CallAttempt attempt) {
+        boolean spared = intake.spares(call, from);
+        if (first != null && spared != firstSpared) {
+          startInTurn(first, OpenShard::call);
+          first = null;
+          last = null;
+        }
+        firstSpared = spared;
         attempt.joinRun(replies, last);
         first = first == null ? attempt : first;
         last = attempt;
@@ -311,7 +321,13 @@ final class HostDispatcher {
       long nowMs,
       Peer objectTo) {
     context.stats().add(HostStats.Event.CALL);
+    long wantedUntilMs =
+        forwardedIn == null ? clocks.givesUpAtMs(from, call.deadline(), nowMs) : Long.MAX_VALUE;
     Answer objection = objection(from, call, method, nowMs);
+    if (objection == null && wantedUntilMs <= nowMs) {
+      context.stats().refused(Answer.Cause.TIMED_OUT);
+      objection = CallDeadline.PASSED;
+    }
     if (objection != null) {
       objectTo.send(CallAttempt.reply(call.ticket(), objection, 0, forwardedIn));
       return null;
@@ -325,6 +341,7 @@ final class HostDispatcher {
       attempt.queueAt(arrivals.next(from));
     }
     (forwardedIn == null ? ownAttempts : forwardedAttempts).open(attempt, nowMs);
+    ownAttempts.wantUntil(attempt, wantedUntilMs, nowMs);
     return attempt;
   }
 

@@ -6,6 +6,7 @@ import dev.tern.api.spi.Answer;
 import dev.tern.core.ActorId;
 import dev.tern.core.Check;
 import dev.tern.core.call.AnswerCodec;
+import dev.tern.core.call.CallDeadline;
 import dev.tern.core.call.CallMessage;
 import dev.tern.core.call.CallerNames;
 import dev.tern.core.call.CallerPeer;
@@ -67,6 +68,9 @@ public final class CallAttempt implements Runnable, UpdateOrigin {
   @Nullable CallAttempt older;
   @Nullable CallAttempt newer;
   long deadlineMs;
+
+  /** When its caller gives up, by the loop's clock. */
+  long wantedUntilMs = Long.MAX_VALUE;
 
   /** What it has taken from the budget of its list. */
   int heldBytes;
@@ -213,6 +217,18 @@ public final class CallAttempt implements Runnable, UpdateOrigin {
   /** When it runs out of time, by the loop's clock. */
   public long deadlineMs() {
     return deadlineMs;
+  }
+
+  /** When it runs out of time, or its caller gives up if that is sooner. */
+  public long wantedUntilMs() {
+    return Math.min(deadlineMs, wantedUntilMs);
+  }
+
+  /** Ends the attempt because its caller has gone, unless it has begun. */
+  void abandon() {
+    if (!exposed && staged == null && !answered()) {
+      answer(CallDeadline.PASSED);
+    }
   }
 
   /** Ties the attempt to an epoch, with whose end it is cut short. */

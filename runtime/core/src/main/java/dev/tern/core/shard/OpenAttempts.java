@@ -5,6 +5,11 @@ import dev.tern.core.budget.ByteBudget;
 import dev.tern.core.call.AnswerCodec;
 import dev.tern.core.data.StateQuery;
 import dev.tern.core.port.Loop;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class OpenAttempts {
   private static final int CHECK_EVERY_MS = 50;
+  private static final long STEP_MS = 25;
 
   private final Loop loop;
   private final HostStats stats;
@@ -20,6 +26,12 @@ public final class OpenAttempts {
   private @Nullable CallAttempt oldest;
   private @Nullable CallAttempt newest;
   private boolean checkScheduled;
+
+  /**
+   * By the step of time in which their callers give up, those for which that comes before their own
+   * deadline. In calm there are none.
+   */
+  private final Map<Long, Set<CallAttempt>> hurried = new HashMap<>();
 
   public OpenAttempts(Loop loop, HostStats stats, long patienceMs, ByteBudget held) {
     this.loop = loop;
@@ -41,6 +53,30 @@ public final class OpenAttempts {
     newest = attempt;
     hold(attempt, attempt.weightBytes());
     scheduleCheck();
+  }
+
+  /** Has an open attempt end when its caller gives up, if it has not begun by then. */
+  public void wantUntil(CallAttempt attempt, long untilMs, long nowMs) {
+    if (untilMs >= attempt.deadlineMs) {
+      return;
+    }
+    attempt.wantedUntilMs = untilMs;
+    hurried
+        .computeIfAbsent(
+            stepOf(attempt),
+            step -> {
+              loop.scheduleMs(step * STEP_MS - nowMs, () -> abandon(step));
+              return new LinkedHashSet<>();
+            })
+        .add(attempt);
+  }
+
+  private static long stepOf(CallAttempt attempt) {
+    return Math.ceilDiv(attempt.wantedUntilMs, STEP_MS);
+  }
+
+  private void abandon(long step) {
+    Objects.requireNonNull(hurried.remove(step)).forEach(CallAttempt::abandon);
   }
 
   /** Whether so much is waiting that more should be refused. */
@@ -81,6 +117,10 @@ public final class OpenAttempts {
     attempt.older = null;
     attempt.newer = null;
     held.take(-attempt.heldBytes);
+    if (attempt.wantedUntilMs != Long.MAX_VALUE
+        && hurried.get(stepOf(attempt)) instanceof Set<CallAttempt> ofStep) {
+      ofStep.remove(attempt);
+    }
     if (attempt.method() instanceof StateQuery it && it.id() == StateQuery.GET) {
       // An operator's look at a state, as from the console, must not raise a warning by itself.
       return;

@@ -6,6 +6,7 @@ import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.codec.Shape;
 import dev.tern.core.AbsentUpdate;
+import dev.tern.core.access.SubjectQuotas;
 import dev.tern.core.call.CallDates;
 import dev.tern.core.call.UpdateReceipt;
 import dev.tern.core.directory.Topology;
@@ -82,9 +83,10 @@ final class AnswerJson {
                 rejected(it, json);
                 seen(seen, json);
               });
+      case Answer.Refused it when SubjectQuotas.isRefusal(it) -> Response.overloaded(it.reason());
       case Answer.Refused it ->
           it.cause() == Answer.Cause.OVERLOADED
-              ? Response.overloaded(it.reason())
+              ? Response.shed(it.reason())
               : Response.unavailable(it.reason());
       case Answer.InDoubt it when it.equals(CallDates.TOO_OLD) -> finalDoubt(504, it.reason());
       case Answer.Invalid it when it.equals(UpdateReceipt.EXPIRED) -> finalDoubt(404, it.reason());

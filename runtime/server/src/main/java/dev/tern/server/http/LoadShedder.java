@@ -29,6 +29,11 @@ final class LoadShedder {
   private static final long DEADLINE_MS = CallerSettings.withinHost().deadlineMs() + NEGLIGIBLE_MS;
   static final long REFUSE_FROM_MS = 750;
 
+  /** The same for a retry, and for any call while others are being given up. */
+  private static final long STRICT_FROM_MS = 250;
+
+  private static final int GIVEN_UP_TO_BE_STRICT = 16;
+
   /** How long a loop that was behind is expected to fall as far behind again. */
   private static final long REMEMBER_LAG_MS = 2000;
 
@@ -64,7 +69,7 @@ final class LoadShedder {
   static final Response STARTING =
       Response.unavailable("this node is starting; wait for /readyz, or call another");
   static final Response BEHIND =
-      Response.overloaded("this node is too far behind to answer in time; retry shortly");
+      Response.shed("this node is too far behind to answer in time; retry shortly");
   private static final Response OUT_OF_TIME =
       Response.failure(
           504,
@@ -92,6 +97,11 @@ final class LoadShedder {
 
   private long lagAtMs;
 
+  /** Calls that are let in only to be given up cost their work, and then that of their repeats. */
+  private long givenUpInARow;
+
+  private long rowEndsMs = Long.MIN_VALUE;
+
   /** {@code stopAwaitingVerdicts} has the calls made by a time give any tentative answer now. */
   LoadShedder(Loop loop, BooleanSupplier started, LongConsumer stopAwaitingVerdicts) {
     this.stopAwaitingVerdicts = stopAwaitingVerdicts;
@@ -117,6 +127,16 @@ final class LoadShedder {
     return looking && (lagMs > 0 || loop.millis() - caughtUpToMs > NEGLIGIBLE_MS);
   }
 
+  /** Whether it is so far behind that it needs all its time for new calls. */
+  boolean turnsRetriesAway() {
+    return looking && loop.millis() - caughtUpToMs >= STRICT_FROM_MS;
+  }
+
+  /** The earliest time at which a request that is being read may have come. */
+  long mayHaveComeAtMs() {
+    return caughtUpToMs;
+  }
+
   /** Says that requests are coming. */
   void expect() {
     wantedAtMs = loop.millis();
@@ -140,7 +160,8 @@ final class LoadShedder {
       giveUpOldCalls(wantedAtMs, Math.max(lagMs, unlookedMs - LOOK_EVERY_MS));
     }
     long behindMs = Math.max(waitedMs, unlookedMs);
-    if (!started() || behindMs >= REFUSE_FROM_MS) {
+    boolean strict = wantedAtMs < rowEndsMs && givenUpInARow >= GIVEN_UP_TO_BE_STRICT;
+    if (!started() || behindMs >= (strict ? STRICT_FROM_MS : REFUSE_FROM_MS)) {
       respond.accept(started() ? BEHIND : STARTING);
       return null;
     }
@@ -193,6 +214,8 @@ final class LoadShedder {
       if (call.respond != null) {
         stopAwaitingVerdicts.accept(call.madeByMs);
         call.accept(OUT_OF_TIME);
+        givenUpInARow = nowMs < rowEndsMs ? givenUpInARow + 1 : 1;
+        rowEndsMs = nowMs + REMEMBER_LAG_MS;
       }
     }
   }

@@ -13,6 +13,8 @@ import java.util.Map;
 record Response(int code, String contentType, byte[] body, Map<String, String> headers) {
   static final String JSON = "application/json";
 
+  private static final Map<String, String> SHED_HEADERS = Map.of("Retry-After", "1");
+
   private static final JsonFactory GENERATORS = new JsonFactory();
 
   Response(int code, String contentType, byte[] body) {
@@ -58,6 +60,29 @@ record Response(int code, String contentType, byte[] body, Map<String, String> h
 
   static Response overloaded(String reason) {
     return failure(429, "refused", reason);
+  }
+
+  /** A refusal for the load of all callers together, which their retries would add to. */
+  static Response shed(String reason) {
+    return json(
+            429,
+            json -> {
+              json.writeStringField("status", "refused");
+              json.writeStringField("reason", reason);
+              json.writeBooleanField("overloaded", true);
+            })
+        .with(SHED_HEADERS);
+  }
+
+  /** The same JSON object, which now says that its call is not to be tried again. */
+  Response asFinal() {
+    String open = new String(body, 0, body.length - "}\n".length(), StandardCharsets.UTF_8);
+    byte[] closed = (open + ",\"final\":true}\n").getBytes(StandardCharsets.UTF_8);
+    return new Response(code, contentType, closed, headers);
+  }
+
+  boolean isShed() {
+    return code == 429 && headers.containsKey("Retry-After");
   }
 
   static Response unavailable(String reason) {

@@ -14,6 +14,7 @@ import dev.tern.core.caller.OpenWatch;
 import dev.tern.core.caller.UpdateStream;
 import dev.tern.core.cluster.Routes;
 import dev.tern.core.directory.Topology;
+import dev.tern.core.port.Loop;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -56,6 +57,7 @@ final class SocketSession {
   private final SocketThrottle reads;
 
   private final UpdateStream stream;
+  private final SocketRetries retries = new SocketRetries();
   private final Map<Long, Watch> watches = new HashMap<>(2);
 
   private long watchedBytes;
@@ -146,26 +148,7 @@ final class SocketSession {
     }
     GuardedCaller caller = guarded.holding(bytes);
     switch (op) {
-      case "call" -> {
-        Request asked = request(message);
-        long least = door.actors().leastVersion(message.target(), asked);
-        stream.reserve(asked);
-        boolean fresh = message.flag("fresh");
-        Request request = dated(asked, message);
-        Reply reply = new Reply(id);
-        Consumer<Response> first =
-            request.method().kind() == ActorMethod.Kind.QUERY
-                ? it -> reply.first(LoadShedder.toRead(it))
-                : reply::first;
-        if (door.punctuality().admit(0, first) instanceof Consumer<Response> inTime) {
-          open(
-              reply,
-              inTime,
-              request.method(),
-              bytes,
-              to -> caller.call(request, stream, least, fresh, to));
-        }
-      }
+      case "call" -> call(id, caller, message, bytes);
       case "follow" -> {
         reads.refundResumption(bytes);
         String receipt = message.text("receipt");
@@ -194,6 +177,40 @@ final class SocketSession {
                   + op
                   + "\" now; use call, follow, watch, unwatch, mint, ping or renew");
     }
+  }
+
+  private void call(long id, GuardedCaller caller, SocketMessage message, int bytes) {
+    Request asked = request(message);
+    long least = door.actors().leastVersion(message.target(), asked);
+    stream.reserve(asked);
+    boolean fresh = message.flag("fresh");
+    Request request = dated(asked, message);
+    Reply reply = new Reply(id);
+    Consumer<Response> first =
+        request.method().kind() == ActorMethod.Kind.QUERY
+            ? it -> reply.first(LoadShedder.toRead(it))
+            : reply::first;
+    reply.isRetry = retries.isRetry(id);
+    reply.mayBeInDoubt = !fresh && request.method().kind() != ActorMethod.Kind.QUERY;
+    if (reply.isRetry && refusalOfRetry(request) instanceof Response refusal) {
+      first.accept(refusal);
+    } else if (door.punctuality().admit(0, first) instanceof Consumer<Response> inTime) {
+      open(
+          reply,
+          inTime,
+          request.method(),
+          bytes,
+          to -> caller.call(request, stream, least, fresh, to));
+    }
+  }
+
+  private @Nullable Response refusalOfRetry(Request request) {
+    if (door.punctuality().turnsRetriesAway()) {
+      return LoadShedder.BEHIND;
+    }
+    return door.gateway().caller().refusalOfRetry(request) instanceof Answer refusal
+        ? AnswerJson.of(request.method(), refusal)
+        : null;
   }
 
   private void greet(long id, String op, SocketMessage message) {
@@ -375,13 +392,17 @@ final class SocketSession {
                 takesFinalDoubts || !answer.equals(UpdateReceipt.EXPIRED)
                     ? AnswerJson.placed(method, answer, topology)
                     : BadRequest.of(UpdateReceipt.EXPIRED).response());
-            if (--unanswered == 0 && whenAnswered != null) {
-              whenAnswered.run();
-            }
+            noteAnswered();
           } else if (!reply.givenUp) {
             socket.sendInTurn(reply.id, AnswerJson.of(method, answer).body());
           }
         });
+  }
+
+  private void noteAnswered() {
+    if (--unanswered == 0 && whenAnswered != null) {
+      whenAnswered.run();
+    }
   }
 
   private void watch(
@@ -443,13 +464,49 @@ final class SocketSession {
     boolean answered;
     boolean givenUp;
 
+    boolean isRetry;
+
+    /** Then only a repeat can tell its client what became of the call. */
+    boolean mayBeInDoubt = true;
+
+    final long cameAtMs = door.punctuality().mayHaveComeAtMs();
+
     Reply(long id) {
       this.id = id;
     }
 
     void first(Response response) {
       answered = true;
-      send(id, door.gateway().counted(response));
+      door.gateway().counted(response);
+      if (response.code() < 429) {
+        retries.answered();
+      }
+      if (!response.isShed()) {
+        send(id, response);
+        return;
+      }
+      boolean mayRetry = mayBeInDoubt || retries.mayRetry(door.gateway().endpoint().millis());
+      Response refusal = mayRetry ? response : response.asFinal();
+      if (isRetry && !full()) {
+        sendLate(refusal);
+      } else {
+        send(id, refusal);
+      }
+    }
+
+    /** A client that keeps no budget tries again when it is refused, and not before. */
+    private void sendLate(Response refusal) {
+      Loop loop = door.gateway().endpoint();
+      openCalls++;
+      unanswered++;
+      pulse.owe();
+      loop.scheduleMs(
+          Math.max(0, cameAtMs + SocketRetries.REFUSED_AFTER_MS - loop.millis()),
+          () -> {
+            openCalls--;
+            send(id, refusal);
+            noteAnswered();
+          });
     }
   }
 }

@@ -3,6 +3,7 @@ package dev.tern.server.http;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.api.spi.Answer;
 import dev.tern.core.caller.CallerSettings;
 import java.io.IOException;
 import java.net.Socket;
@@ -49,6 +50,24 @@ class LateCallsTest {
 
       String call = "{'id':1,'op':'call','actor':'SingleLog','key':'silent','method':'entries'}";
       assertThat(ask(socket, call)).contains("this node is", "behind", "refused");
+    }
+  }
+
+  @Test
+  void aClientThatRetriesAtOnceInAnOverloadIsSlowedDownAndThenToldToStop() throws IOException {
+    node.answer = new Answer.Refused(Answer.Cause.OVERLOADED, "as scripted");
+    String call = "{'id':1,'op':'call','actor':'SingleLog','key':'k','method':'entries'}";
+    try (Socket socket = knock()) {
+      ask(socket, HELLO);
+      assertThat(ask(socket, call)).contains("refused", "\"overloaded\":true");
+
+      int retries = 0;
+      for (long end = System.nanoTime() + 2_000_000_000L; System.nanoTime() < end; retries++) {
+        assertThat(ask(socket, call)).contains("refused");
+      }
+
+      assertThat(retries).isLessThan(10);
+      assertThat(ask(socket, call)).contains("\"final\":true");
     }
   }
 

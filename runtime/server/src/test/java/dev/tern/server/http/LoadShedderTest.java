@@ -99,6 +99,19 @@ class LoadShedderTest {
     assertThat(responses).extracting(Response::code).containsExactly(504);
   }
 
+  @Test
+  void aLoopThatHasToGiveManyCallsUpLetsInOnlyThoseThatItCanFinish() {
+    for (int i = 0; i < 100; i++) {
+      assertThat(punctuality.admit(0, responses::add)).isNotNull();
+    }
+    keepUpUntil(600);
+    loop.nowMs = 1100;
+
+    assertThat(punctuality.admit(0, _ -> {})).isNull();
+    keepUpUntil(1300);
+    assertThat(punctuality.admit(0, _ -> {})).isNotNull();
+  }
+
   private void keepUpUntil(long endMs) {
     while (loop.nowMs < endMs) {
       loop.turnAt(loop.nowMs + 50);

@@ -27,7 +27,7 @@ public final class SimProcess {
   private final String name;
   private final Role role;
   private final CutNumber cutNumber = new CutNumber();
-  private final long originNanos;
+  private long originNanos;
   private final Queue<World.Event> overdue = new ArrayDeque<>(0);
   private LongSupplier allocation = () -> 0;
   private long wallStepMs;
@@ -113,6 +113,12 @@ public final class SimProcess {
   /** Has the turn that is running take so much longer. */
   public void work(long ms) {
     busyUntilNanos = nowNanos() + ms * World.MS;
+  }
+
+  /** A pause through which its monotonic clock stands still, as a suspended machine's does. */
+  public void suspend(long ms) {
+    pause(ms);
+    originNanos -= ms * World.MS;
   }
 
   public void stepWallClock(long ms) {
