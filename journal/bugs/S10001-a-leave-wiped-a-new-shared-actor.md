@@ -15,6 +15,8 @@ A handover also no longer replaces a resident actor, unless the shard has accept
 
 **Weighed** To create until the copies are closed for good, and then wait for those handovers. A new owner of the shard would find journals that wait for an actor which it may not create, and the leave would never end.
 
+The first version of this fix let the heir create an orphan at the very generation of the leaver's pointer. The leaver ignored that answer, and never left. A fresh seed of `recovery` showed it. The leaver now sends its hint along.
+
 **Cost** None. An unused name of the leaver, and a first update from a third region, no longer wait for the leave's end.
 
-**Test** `BornInALeaveTest` draws regions, keys, cuts, pauses and crashes. The simulator's regions now run on for some seconds after they have left.
+**Test** `BornInALeaveTest` draws regions, keys, cuts, pauses and crashes. It fails on the old code. `OneLifeTest` has the orphans. The simulator's regions now run on for some seconds after they have left.

@@ -7,6 +7,8 @@ import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
 import dev.tern.core.directory.Topology.Standing;
+import dev.tern.core.link.ShardEnvelope;
+import dev.tern.core.link.ShardMessage;
 import dev.tern.core.shard.HostStats;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.probe.MultiProbeRef;
@@ -141,20 +143,26 @@ final class OneLifeTest {
   }
 
   @Test
-  void anOrphanThatALeaversJournalWaitsForIsCreatedAtItsHeir() {
-    String key = drill.client("west").caller().mintKey();
-    drill.confirm("west", MultiProbeRef.Requests.append(key, 1, 0));
-    drill.confirm("north", MultiProbeRef.Requests.append(key, 2, 0));
+  void orphansThatALeaversJournalsWaitForAreCreatedAtItsHeir() {
+    List<String> keys = Stream.generate(drill.client("west").caller()::mintKey).limit(40).toList();
+    keys.forEach(key -> drill.confirm("west", MultiProbeRef.Requests.append(key, 1, 0)));
     loseWest();
+    List<List<Answer>> calls =
+        keys.stream()
+            .map(it -> drill.call("north", MultiProbeRef.Requests.append(it, 2, 0)))
+            .toList();
     CompletableFuture<Restore.Tally> restore = drill.beginRestore("north");
     drill.world.runForMs(1000);
-    List<Answer> answers = drill.call("north", MultiProbeRef.Requests.append(key, 3, 0));
     drill.region("north").nodes().getLast().requestLeave("south");
+    // The heir hears of the orphans before it has been given their pointers.
+    drill.cluster.internet().loseIf(it -> it instanceof ShardEnvelope sent && bearsPointers(sent));
     drill.await(restore);
+    drill.world.runForMs(5000);
+    drill.cluster.internet().loseIf(_ -> false);
 
     assertThat(drill.world.runUntil(() -> drill.region("north").is(Standing.LEFT), 60_000))
         .isTrue();
-    assertThat(answers.getLast()).isInstanceOf(Answer.Confirmed.class);
+    assertThat(calls).allMatch(it -> it.getLast() instanceof Answer.Confirmed);
   }
 
   @Test
@@ -299,6 +307,10 @@ final class OneLifeTest {
     small.silence("west", "east");
 
     assertThatThrownBy(() -> small.backUp(folder)).hasMessageContaining("which regions there are");
+  }
+
+  private static boolean bearsPointers(ShardEnvelope sent) {
+    return sent.body() instanceof ShardMessage.Bequest it && !it.pointers().isEmpty();
   }
 
   /** He goes from the west to the south, which leaves to the north. The east takes that over. */

@@ -32,6 +32,7 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,7 +52,7 @@ public final class SimNetwork {
   private final List<LinkStall> stalls = new ArrayList<>();
   private final DuplicatedCalls revivals = new DuplicatedCalls();
   private final Output scratch = new Output(4096);
-  private @Nullable Protocol lostProtocol;
+  private Predicate<Message> lost = _ -> false;
   private BiConsumer<SimProcess, Message> sendListener = (_, _) -> {};
   private BiConsumer<SimProcess, CallMessage.Call> callListener = (_, _) -> {};
 
@@ -76,7 +77,12 @@ public final class SimNetwork {
 
   /** Loses every message of a protocol from now on, as if each had met a broken connection. */
   public void loseAll(Protocol protocol) {
-    lostProtocol = protocol;
+    loseIf(it -> it.protocol() == protocol);
+  }
+
+  /** The same for any kind of message, in place of what was lost so far. */
+  public void loseIf(Predicate<Message> test) {
+    lost = test;
   }
 
   /** As {@link #onSend}, for calls alone. */
@@ -278,7 +284,7 @@ public final class SimNetwork {
         return false;
       }
       Message plain = message instanceof NeedsNetwork.WithNeeds it ? it.message() : message;
-      if (plain.protocol() == lostProtocol) {
+      if (lost.test(plain)) {
         return true;
       }
       for (Message each : plain instanceof CallMessage it ? it.unpacked() : List.of(plain)) {
