@@ -52,6 +52,5 @@ After the first four changes, 35 calls on three clusters (25 greedy, and 10 that
 - A huge array that the JDK asks for, as `String.repeat` does, still costs those collections.
 - A loop that stays inside the JDK is stopped by force, which races with the loop. If it loses, the node ends. Its last message, which has
   the method quarantined, needs a little memory and a running thread; without them the next owner runs the same race.
-- A task that recovers from a failed future with `exceptionally` or `handle` can swallow the error, since those are not `catch` blocks.
 - An honest run that makes garbage of half the free heap, just while another thread fills the heap, is stopped with it.
 - Work under `TaskContext.blocking` is measured [only by samples](bugs/E221-a-tasks-work-ended-node-after-node.md).

@@ -1,6 +1,6 @@
 # E8003. A rejection hid a bug in its refund, or in its neighbour
 
-**Partly fixed.** It is mended for code that was compiled with Tern's processor.
+**Fixed.**
 
 **Found by** a scripted simulation of the contract for tasks.
 
@@ -16,11 +16,10 @@ At a rejection, one that is not handled is the task's failure instead. A `Reject
 Now the compiler's `TaskWeaver` rewrites each class file that makes such a future, so that within a task it gets one of the task's own. That holds in the test kit too, and the guess is gone.
 A join of the context's own, with `allOf` refused, would have broken every task that follows the cookbook, and still missed a chain that starts at `completedFuture`.
 
-A library that was compiled without Tern's processor keeps its plain futures. An exception that it handles on one lists the task if that is rejected later, and one that is thrown on one can still be hidden.
-
 At first the weaver adopted a future only where it was made. That passed over one in a static field, as in `allOf(rejected, DONE.thenRun(bug))`, and those of `completedStage`, `failedStage` and method references.
 So it now also adopts the receiver and the arguments of each call that chains or joins futures.
 
-**Left** Besides such libraries: a stage that is chained to a constant by a method reference, such as `DONE::thenRun`, and a task's own future that is kept for another task.
+Three gaps were left after that. A reference such as `DONE::thenRun` now goes to a bridge in its class, which adopts when it is called. A stage of another run is adopted like a plain future.
+And a node weaves its libraries as it loads them, with the same `TaskCodeWeaver`. The test kit loads no classes, so there a library's futures stay plain.
 
-**Test** `TaskAttacksTest#aBugBesideARejectionIsListed`. `#anExceptionThatWasHandledDoesNotHoldUpARejection` guards the other side.
+**Test** `TaskAttacksTest#aBugBesideARejectionIsListed`. `#anExceptionThatWasHandledDoesNotHoldUpARejection` guards the other side, and `WovenLibraryTest` has the libraries.

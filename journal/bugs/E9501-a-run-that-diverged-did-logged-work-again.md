@@ -13,6 +13,6 @@ A rejection is no ending that today's log holds of work, so it passed for one of
 
 **Changed check** `SimulationTest` asked that some seed have work done again. Its seeds have no logs of older formats, so by reading they reached that only through this bug. It is now among the branches that they need not reach.
 
-**Left** Formats up to 7 had no marks. In such a log, a read that was logged as in doubt can still pass for work in a run that diverges.
+**Later** Formats up to 7 had no marks, so a read in doubt could still pass for work. [N5](N5-a-read-passes-for-work.md) put a rule for all formats in this fix's place.
 
 **Found by** A whole run of the tests.

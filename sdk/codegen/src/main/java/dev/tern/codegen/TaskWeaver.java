@@ -1,5 +1,6 @@
 package dev.tern.codegen;
 
+import static dev.tern.api.spi.weave.TaskCodeWeaver.HOOKS;
 import static java.lang.constant.ConstantDescs.CD_String;
 import static java.lang.constant.ConstantDescs.CLASS_INIT_NAME;
 import static java.lang.constant.ConstantDescs.INIT_NAME;
@@ -10,18 +11,11 @@ import com.sun.source.util.TaskListener;
 import com.sun.source.util.TreePath;
 import com.sun.source.util.Trees;
 import dev.tern.api.spi.TaskHooks;
+import dev.tern.api.spi.weave.TaskCodeWeaver;
 import java.io.IOException;
-import java.lang.classfile.Attributes;
-import java.lang.classfile.ClassFile;
-import java.lang.classfile.ClassModel;
-import java.lang.classfile.ClassTransform;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
-import java.lang.classfile.MethodBuilder;
-import java.lang.classfile.MethodElement;
-import java.lang.classfile.Opcode;
 import java.lang.classfile.attribute.CodeAttribute;
-import java.lang.classfile.attribute.StackMapTableAttribute;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LineNumber;
 import java.lang.classfile.instruction.NewObjectInstruction;
@@ -31,14 +25,12 @@ import java.net.URI;
 import java.nio.file.FileSystemNotFoundException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionStage;
-import java.util.regex.Pattern;
 import javax.annotation.processing.ProcessingEnvironment;
 import javax.lang.model.element.TypeElement;
 import javax.tools.StandardLocation;
@@ -49,21 +41,10 @@ import javax.tools.StandardLocation;
  * then. A class that uses no future and starts no work is left alone.
  */
 final class TaskWeaver implements TaskListener {
-  private static final ClassDesc HOOKS = ClassDesc.of(TaskHooks.class.getName());
   private static final ClassDesc FUTURE = ClassDesc.of(CompletableFuture.class.getName());
-  private static final ClassDesc STAGE = ClassDesc.of(CompletionStage.class.getName());
-  private static final Set<ClassDesc> ADOPTABLE = Set.of(FUTURE, STAGE, FUTURE.arrayType());
   private static final ClassDesc WORK = ClassDesc.of(Callable.class.getName());
   private static final Set<String> FACTORIES =
       Set.of("allOf", "anyOf", "completedFuture", "failedFuture");
-
-  /** The methods that make a future depend on others. */
-  private static final Pattern CHAINING =
-      Pattern.compile("(then|runAfter|applyTo|accept|handle|when|exceptionally).*|allOf|anyOf");
-
-  /** No branch is added, so the frames stand. To work them out would need the game's classes. */
-  private static final ClassFile CLASS_FILES =
-      ClassFile.of(ClassFile.StackMapsOption.DROP_STACK_MAPS);
 
   private final ProcessingEnvironment environment;
   private final Map<CompilationUnitTree, WorkTypes> workTypes = new HashMap<>();
@@ -99,11 +80,11 @@ final class TaskWeaver implements TaskListener {
               .toUri();
       Path file = Path.of(place);
       if (Files.exists(file)) {
-        ClassModel model = CLASS_FILES.parse(file);
+        byte[] original = Files.readAllBytes(file);
         ClassWeaver weaver = new ClassWeaver(type, types);
-        byte[] woven =
-            CLASS_FILES.transformClass(model, ClassTransform.transformingMethods(weaver::weave));
-        if (weaver.changed) {
+        byte[] shared = TaskCodeWeaver.weave(original);
+        byte[] woven = TaskCodeWeaver.weave(shared, weaver);
+        if (weaver.changed || !Arrays.equals(shared, original)) {
           Files.write(file, woven);
         }
       }
@@ -120,16 +101,14 @@ final class TaskWeaver implements TaskListener {
     return type.isClassOrInterface() ? type.packageName() + "." + type.displayName() : "";
   }
 
-  private final class ClassWeaver {
+  /** Adds what holds only of this compiler's code, or needs its types. */
+  private final class ClassWeaver implements TaskCodeWeaver.ElementWeaver {
     private final TypeElement type;
     private final WorkTypes types;
     private int line;
 
     /** How many futures have yet to be initialised. A subclass's call of super has no such. */
     private int newFutures;
-
-    /** The first local variable that the method does not use. */
-    private int freeSlot;
 
     boolean changed;
 
@@ -139,58 +118,18 @@ final class TaskWeaver implements TaskListener {
     }
 
     /** A static field's future is made plain, since it outlasts the task that first needs it. */
-    void weave(MethodBuilder method, MethodElement element) {
-      if (element instanceof CodeAttribute code) {
-        freeSlot = code.maxLocals();
-        boolean adopts = !code.parent().orElseThrow().methodName().equalsString(CLASS_INIT_NAME);
-        method.withCode(
-            out -> {
-              code.forEach(it -> weave(out, it, adopts));
-              code.findAttribute(Attributes.stackMapTable())
-                  .ifPresent(it -> out.with(StackMapTableAttribute.of(it.entries())));
-            });
-      } else {
-        method.with(element);
-      }
-    }
-
-    private void weave(CodeBuilder out, CodeElement element, boolean adopts) {
+    @Override
+    public void weave(CodeBuilder out, CodeAttribute code, int at, CodeElement element) {
+      boolean adopts = !code.parent().orElseThrow().methodName().equalsString(CLASS_INIT_NAME);
       switch (element) {
         case LineNumber it -> line = it.line();
         case NewObjectInstruction it when it.className().asSymbol().equals(FUTURE) -> newFutures++;
         case InvokeInstruction it when takesWork(it) -> addType(out);
-        case InvokeInstruction it when adopts && chains(it) -> adoptOperands(out, it);
         default -> {}
       }
       out.with(element);
       if (element instanceof InvokeInstruction it && endsMakingOfFuture(it) && adopts) {
-        adopt(out, FUTURE);
-      }
-    }
-
-    private static boolean chains(InvokeInstruction call) {
-      return ADOPTABLE.contains(call.owner().asSymbol())
-          && CHAINING.matcher(call.name().stringValue()).matches();
-    }
-
-    /** They may have been made anywhere. The arguments are set aside, to get at the receiver. */
-    private void adoptOperands(CodeBuilder out, InvokeInstruction call) {
-      List<ClassDesc> parameters = call.typeSymbol().parameterList();
-      for (int i = parameters.size() - 1; i >= 0; i--) {
-        adopt(out, parameters.get(i));
-        out.astore(freeSlot + i);
-      }
-      if (call.opcode() != Opcode.INVOKESTATIC && call.opcode() != Opcode.INVOKESPECIAL) {
-        adopt(out, call.owner().asSymbol());
-      }
-      for (int i = 0; i < parameters.size(); i++) {
-        out.aload(freeSlot + i);
-      }
-    }
-
-    private void adopt(CodeBuilder out, ClassDesc onStack) {
-      if (ADOPTABLE.contains(onStack)) {
-        out.invokestatic(HOOKS, "adopt", MethodTypeDesc.of(onStack, onStack));
+        out.invokestatic(HOOKS, "adopt", MethodTypeDesc.of(FUTURE, FUTURE));
         changed = true;
       }
     }

@@ -25,6 +25,7 @@ public final class Catalog {
   private final Int2ObjectOpenHashMap<ActorType<?>> byId = new Int2ObjectOpenHashMap<>();
   private final Map<String, ActorType<?>> byName = new TreeMap<>();
   private final Int2IntOpenHashMap dropMarks = new Int2IntOpenHashMap();
+  private final ValueClasses valueClasses;
   private final Services services;
   private final Schema schema;
   private boolean hasEffects;
@@ -59,6 +60,7 @@ public final class Catalog {
       dropMarks.put(type.id(), DropMarks.of(type.state()));
     }
     schema = Schema.of(byName.values());
+    valueClasses = new ValueClasses(byName.values());
   }
 
   public Schema schema() {
@@ -68,6 +70,11 @@ public final class Catalog {
   /** See {@link DropMarks}. */
   public int dropMark(ActorType<?> type) {
     return dropMarks.get(type.id());
+  }
+
+  /** Whether a class that is no record is among the parameters or results of any method. */
+  public boolean passesAsValue(Class<?> type) {
+    return valueClasses.include(type);
   }
 
   public Services services() {

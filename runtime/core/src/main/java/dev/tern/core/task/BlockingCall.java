@@ -73,7 +73,8 @@ final class BlockingCall<T> {
             loop.execute(() -> end.accept(threw(e)));
           }
         };
-    if (!loop.offload(List.of(failures.first().call().method(), work.site()), errand)) {
+    if (!loop.offload(
+        List.of(failures.first().call().method(), work.written().getClass()), errand)) {
       loop.execute(() -> end.accept(failure(new IllegalStateException(NO_ROOM), NO_ROOM)));
     }
   }

@@ -48,12 +48,16 @@ final class CallNumbers {
     var step = logged.floorEntry(count());
     if (step != null && step.getValue().get(mark) instanceof Queue<Integer> numbers) {
       while (numbers.poll() instanceof Integer number) {
-        if (number >= count() && !early.containsKey(number)) {
+        if (isFree(number)) {
           return number;
         }
       }
     }
     return count();
+  }
+
+  boolean isFree(int number) {
+    return number >= count() && !early.containsKey(number);
   }
 
   /** Runs {@code inTurn} once that of each lower number has run. */

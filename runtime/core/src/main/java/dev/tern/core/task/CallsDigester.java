@@ -171,7 +171,7 @@ final class CallsDigester {
     return hash;
   }
 
-  private static long stir(long hash, long value) {
+  static long stir(long hash, long value) {
     return ((hash ^ hash >>> 32) + value) * 0x9E3779B97F4A7C15L;
   }
 
@@ -203,7 +203,7 @@ final class CallsDigester {
     return mixed;
   }
 
-  private static long mix(long hash, long value) {
+  static long mix(long hash, long value) {
     return HashCommon.murmurHash3(HashCommon.murmurHash3(hash + 0x9E3779B97F4A7C15L) + value);
   }
 }

@@ -34,12 +34,13 @@ record LimitedContext(TaskCalls code, long limitMs) implements TaskContext {
 
   @Override
   public <T> CompletableFuture<T> blocking(Callable<T> work) {
-    return code.blocking(work, limitMs, false);
+    return code.blocking(work, code.markOf(work), limitMs, false);
   }
 
   @Override
   public <T> CompletableFuture<T> blocking(Retry policy, Callable<T> work) {
-    return code.clock().retry(policy, () -> code.blocking(work, limitMs, true));
+    WorkMark mark = code.markOf(work);
+    return code.clock().retry(policy, () -> code.blocking(work, mark, limitMs, true));
   }
 
   @Override

@@ -42,6 +42,9 @@ record StepRecord(
   /** Added to the first step of a task that a caller started. Its {@link TaskStart} follows. */
   private static final int HAS_START = 0x08;
 
+  /** Added to {@link #HAS_DIGEST} if the step adds work. Its {@link StepWork} follows. */
+  private static final int HAS_WORK = 0x80;
+
   private static final int VINTAGE = 0x07;
 
   /** What the first run drew or read, and every later run takes over. */
@@ -81,7 +84,9 @@ record StepRecord(
     int marked = in.remaining() > 0 ? in.readByte() : Vintage.NO_HOLDS.ordinal();
     Send letter = (marked & HAS_LETTER) != 0 ? Send.read(in) : null;
     if ((marked & HAS_DIGEST) != 0) {
-      step = step.withDigest(CallsDigest.read(in));
+      step =
+          step.withCalls(
+              CallsDigest.read(in), (marked & HAS_WORK) != 0 ? StepWork.read(in) : StepWork.NONE);
     } else if ((marked & ONLY_OUTCOMES) != 0) {
       step = TaskStep.ofOutcomes(step.heard(), step.sent());
     }
@@ -99,12 +104,16 @@ record StepRecord(
     step.write(out, shard.host().wallClocks().now());
     int kind = step.digest() != null ? HAS_DIGEST : step.onlyOutcomes() ? ONLY_OUTCOMES : 0;
     int extras = (letter == null ? 0 : HAS_LETTER) | (start == null ? 0 : HAS_START);
-    out.writeByte(vintage.ordinal() | kind | extras);
+    boolean hasWork = !step.work().marks().isEmpty();
+    out.writeByte(vintage.ordinal() | kind | extras | (hasWork ? HAS_WORK : 0));
     if (letter != null) {
       letter.write(out);
     }
     if (step.digest() instanceof CallsDigest digest) {
       digest.write(out);
+    }
+    if (hasWork) {
+      step.work().write(out);
     }
     if (start != null) {
       start.write(out);

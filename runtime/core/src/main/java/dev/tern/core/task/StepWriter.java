@@ -111,11 +111,14 @@ final class StepWriter {
     List<Integer> marks = code.numbers().marks(loggedCalls, part.calls());
     TaskStep step =
         new TaskStep(part.heard(), part.fingerprint(), log.now())
-            .withDigest(part.digest().withMarks(loggedCalls, marks));
+            .withCalls(
+                part.digest().withMarks(loggedCalls, marks),
+                code.work().between(loggedCalls, part.calls()));
     if (!log.append(step)) {
       return null;
     }
     loggedCalls = part.calls();
+    code.work().logged(loggedCalls);
     hasProgressed |= part.heard().isEmpty() || !part.heard().stream().allMatch(Told::isRetraction);
     boolean isLast = heard.fitOneStep();
     if (isLast) {

@@ -23,6 +23,7 @@ import dev.tern.core.shard.TaskKeyStamp;
 import dev.tern.core.task.TaskCall.Kind;
 import java.time.Instant;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -30,6 +31,7 @@ import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
 import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -57,9 +59,14 @@ final class TaskCalls {
   private final CallsDigester digester;
   private final Catalog catalog;
   private final CallNumbers numbers = new CallNumbers();
+  private final AskedWork work = new AskedWork();
+
+  /** Those that the code has asked for. */
+  private final IdentityHashMap<Object, Boolean> givenServices = new IdentityHashMap<>(0);
+
   private final TaskStages stages = new TaskStages();
   private @Nullable TaskClock clock;
-  private int piecesOfWork;
+  private @Nullable WorkMarker marker;
 
   /** Null unless the task began under disk format 6 or older. */
   private @Nullable EarlierFingerprints earlier;
@@ -118,6 +125,10 @@ final class TaskCalls {
     return numbers;
   }
 
+  AskedWork work() {
+    return work;
+  }
+
   TaskClock clock() {
     if (clock == null) {
       clock = new TaskClock(this, log);
@@ -132,6 +143,7 @@ final class TaskCalls {
   /** Call this before the code starts, with the steps that it is to be told again. */
   void expect(List<TaskStep> steps) {
     numbers.expect(steps);
+    work.expect(steps);
     if (!steps.isEmpty() && steps.getFirst().predatesDigests()) {
       earlier = new EarlierFingerprints(catalog, fingerprint);
     }
@@ -143,12 +155,14 @@ final class TaskCalls {
         step.digest() instanceof CallsDigest logged
             ? logged.agreesWith(digest())
             : earlier != null && earlier.match(step.fingerprint());
-    return isOrderKnown() && (meanTheSame || fingerprint == step.fingerprint());
+    return work.difference() == null
+        && isOrderKnown()
+        && (meanTheSame || fingerprint == step.fingerprint());
   }
 
-  /** Only their order tells two pieces of work apart, so they may have changed places unseen. */
+  /** Pieces of work that an older format logged may have changed places unseen. */
   private boolean isOrderKnown() {
-    return !numbers.hasGap() && (piecesOfWork < 2 || !numbers.wereReordered());
+    return !numbers.hasGap() && (work.unmarkedCount() < 2 || !numbers.wereReordered());
   }
 
   /**
@@ -213,7 +227,9 @@ final class TaskCalls {
   }
 
   <S> S service(Class<S> type) {
-    return services.get(type);
+    S service = services.get(type);
+    givenServices.put(service, true);
+    return service;
   }
 
   void call(Request asked, long limitMs, Consumer<Answer> listener) {
@@ -317,18 +333,28 @@ final class TaskCalls {
     read(content, false, limitMs, then -> caller.inquire(receipt, then), listener);
   }
 
-  <T> CompletableFuture<T> blocking(Callable<T> work, long limitMs, boolean isOneAttempt) {
+  WorkMark markOf(Callable<?> piece) {
+    if (marker == null) {
+      marker = new WorkMarker(catalog, log.stream("marks").nextLong(), givenServices);
+    }
+    return marker.markOf(piece);
+  }
+
+  <T> CompletableFuture<T> blocking(
+      Callable<T> piece, WorkMark mark, long limitMs, boolean isOneAttempt) {
     BlockingCall<T> blocking =
-        new BlockingCall<>(loop, application, failures, work, isOneAttempt, stages.create());
-    piecesOfWork++;
+        new BlockingCall<>(loop, application, failures, piece, isOneAttempt, stages.create());
+    int logged = work.numberFor(mark);
     TaskCall asked =
         number(
             new CallContent(Kind.BLOCKING, new Output(), null),
+            it -> numbers.isFree(logged) ? logged : numbers.numberFor(it),
             limitMs,
             (_, then) -> blocking.start(then),
             blocking::tell,
             _ -> {});
     asked.work = blocking;
+    work.add(asked.number, mark);
     onCall.accept(asked);
     return blocking.future;
   }
@@ -402,16 +428,26 @@ final class TaskCalls {
     onCall.accept(asked);
   }
 
-  /** {@code inTurn} does what depends on the calls before this one. */
   private TaskCall number(
       CallContent content,
       long limitMs,
       TaskCall.Sender sender,
       Consumer<Answer> listener,
       Consumer<TaskCall> inTurn) {
+    return number(content, numbers::numberFor, limitMs, sender, listener, inTurn);
+  }
+
+  /** {@code inTurn} does what depends on the calls before this one. */
+  private TaskCall number(
+      CallContent content,
+      IntUnaryOperator numberByMark,
+      long limitMs,
+      TaskCall.Sender sender,
+      Consumer<Answer> listener,
+      Consumer<TaskCall> inTurn) {
     int mark = content.addTo(new CallsDigester(catalog, log, 0)).mark();
     TaskCall asked =
-        new TaskCall(numbers.numberFor(mark), content.kind(), limitMs, sender, listener);
+        new TaskCall(numberByMark.applyAsInt(mark), content.kind(), limitMs, sender, listener);
     asked.resultMark = content.request() instanceof Request it ? it.method().resultMark() : 0;
     numbers.add(
         asked.number,

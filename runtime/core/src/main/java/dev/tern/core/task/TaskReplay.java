@@ -1,6 +1,7 @@
 package dev.tern.core.task;
 
 import dev.tern.api.spi.Answer;
+import dev.tern.api.spi.Target;
 import dev.tern.core.shard.HostStats;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.task.TaskStep.Told;
@@ -113,7 +114,8 @@ final class TaskReplay {
   private boolean replayAnswer(int step, int index) {
     Told told = steps.get(step).heard().get(index);
     if (!(open.get(told.call()) instanceof TaskCall call)
-        || told.hasOtherResultThan(call.resultMark)) {
+        || told.hasOtherResultThan(call.resultMark)
+        || isReadTakenForWork(told, call)) {
       diverged();
       return false;
     }
@@ -145,15 +147,18 @@ final class TaskReplay {
       run.tell(call, told.answer());
       return true;
     }
-    if (!told.mayBeOfWork()) {
-      diverged();
-    } else if (log.predatesRestore(step)) {
+    if (log.predatesRestore(step)) {
       // A later answer may stop the task, and each of its runs would do this work.
       closer.answer(log.outdated());
     } else {
       redo(call, !(told.answer() instanceof Answer.Confirmed), step, index + 1);
     }
     return false;
+  }
+
+  /** Work starts only once a step has it, but a read is asked and answered within one. */
+  private static boolean isReadTakenForWork(Told told, TaskCall call) {
+    return call.work != null && !call.logged && !told.answer().equals(Target.TIMED_OUT);
   }
 
   private boolean mayBeHalfUndone(TaskCall call) {
@@ -164,12 +169,16 @@ final class TaskReplay {
   }
 
   private void diverged() {
-    if (leftOut == null) {
-      closer.cannotGoOn(HostStats.Event.TASK_DIVERGED, UnfinishedTaskAnswers.DIVERGED);
-      return;
+    Answer.InDoubt why = UnfinishedTaskAnswers.DIVERGED;
+    if (leftOut != null) {
+      log.failures().tried(false);
+      closer.answer(UnfinishedTaskAnswers.INTERRUPTED);
+    } else if (code.work().difference() instanceof String difference) {
+      shard.host().stats().add(HostStats.Event.TASK_DIVERGED);
+      closer.answer(why, why.reason() + " (" + difference + ")");
+    } else {
+      closer.cannotGoOn(HostStats.Event.TASK_DIVERGED, why);
     }
-    log.failures().tried(false);
-    closer.answer(UnfinishedTaskAnswers.INTERRUPTED);
   }
 
   /**

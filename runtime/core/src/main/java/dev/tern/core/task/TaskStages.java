@@ -1,5 +1,7 @@
 package dev.tern.core.task;
 
+import dev.tern.api.Tern;
+import dev.tern.api.spi.TaskHooks;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -102,12 +104,16 @@ final class TaskStages {
     var _ = failureOf(thrown);
   }
 
-  private final class Stage<T> extends CompletableFuture<T> {
-
+  private final class Stage<T> extends CompletableFuture<T> implements TaskHooks.OfRun {
     @Nullable Stage<?> source;
 
     Stage(@Nullable Stage<?> source) {
       this.source = source;
+    }
+
+    @Override
+    public boolean belongsTo(Tern context) {
+      return context instanceof LimitedContext it && it.code().stages() == TaskStages.this;
     }
 
     @Override

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param amended by number, updates of earlier steps whose exposure has changed. An entry that has
  *     any is an {@linkplain #amendment amendment}, and holds nothing else.
  * @param digest of the same calls. Disk format 6 had none.
+ * @param work what each piece of work among its own calls was. Disk format 8 had none.
  * @param onlyOutcomes whether it holds only how updates and work of earlier steps have ended. It
  *     says nothing of the calls that follow from that, and none of those has left.
  */
@@ -30,6 +31,7 @@ record TaskStep(
     InDoubtUpdate sent,
     Map<Integer, InDoubtUpdate> amended,
     @Nullable CallsDigest digest,
+    StepWork work,
     boolean onlyOutcomes) {
   /**
    * An answer to one of the task's calls, which are numbered from 0 as they are made.
@@ -53,13 +55,6 @@ record TaskStep(
       return resultMark != 0
           && resultMark != expectedMark
           && (answer instanceof Answer.Confirmed || answer instanceof Answer.Tentative);
-    }
-
-    /** Any other is an actor's, though a run that makes other calls may give work its number. */
-    boolean mayBeOfWork() {
-      return resultMark == 0
-          && (answer instanceof Answer.InDoubt
-              || (answer instanceof Answer.Confirmed it && it.version() == 0));
     }
 
     boolean isRetraction() {
@@ -89,19 +84,19 @@ record TaskStep(
   }
 
   TaskStep(List<Told> heard, long fingerprint, InDoubtUpdate sent) {
-    this(heard, fingerprint, sent, Map.of(), null, false);
+    this(heard, fingerprint, sent, Map.of(), null, StepWork.NONE, false);
   }
 
   static TaskStep amendment(InDoubtUpdate now, Map<Integer, InDoubtUpdate> amended) {
-    return new TaskStep(List.of(), 0, now, amended, null, false);
+    return new TaskStep(List.of(), 0, now, amended, null, StepWork.NONE, false);
   }
 
   static TaskStep ofOutcomes(List<Told> outcomes, InDoubtUpdate now) {
-    return new TaskStep(outcomes, 0, now, Map.of(), null, true);
+    return new TaskStep(outcomes, 0, now, Map.of(), null, StepWork.NONE, true);
   }
 
-  TaskStep withDigest(CallsDigest ofCalls) {
-    return new TaskStep(heard, fingerprint, sent, amended, ofCalls, false);
+  TaskStep withCalls(CallsDigest ofCalls, StepWork itsWork) {
+    return new TaskStep(heard, fingerprint, sent, amended, ofCalls, itsWork, false);
   }
 
   /** Whether a replay must have made just the calls that the task had by this entry. */
@@ -135,7 +130,7 @@ record TaskStep(
     for (int left = in.readCount(); left > 0; left--) {
       amended.put(in.readVarInt(), InDoubtUpdate.read(in, writtenAtS));
     }
-    return new TaskStep(heard, fingerprint, sent, amended, null, false);
+    return new TaskStep(heard, fingerprint, sent, amended, null, StepWork.NONE, false);
   }
 
   void write(Output out, WallClocks.Reading wall) {

@@ -27,11 +27,15 @@ import java.lang.constant.MethodTypeDesc;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 
 /** Rewrites one method, so that it can neither loop, recurse, join nor lock without a check. */
 final class CheckWeaver implements CodeTransform {
   static final ClassDesc CHECKS = ClassDesc.of(RunChecks.class.getName());
   private static final ClassDesc FUTURE = ClassDesc.of(CompletableFuture.class.getName());
+  private static final ClassDesc STAGE = ClassDesc.of(CompletionStage.class.getName());
+  private static final Set<String> RECOVERING =
+      Set.of("exceptionally", "exceptionallyCompose", "handle");
 
   private final Set<Label> passed = new HashSet<>();
 
@@ -93,6 +97,10 @@ final class CheckWeaver implements CodeTransform {
           code.invokestatic(CHECKS, "pollInLoop", MTD_void).with(element);
       case InvokeInstruction call when isJoin(call) ->
           code.invokestatic(CHECKS, "join", MethodTypeDesc.of(CD_Object, FUTURE));
+      case InvokeInstruction call when recovers(call) -> {
+        ClassDesc handler = call.typeSymbol().parameterType(0);
+        code.invokestatic(CHECKS, "catching", MethodTypeDesc.of(handler, handler)).with(element);
+      }
       default -> code.with(element);
     }
   }
@@ -126,6 +134,12 @@ final class CheckWeaver implements CodeTransform {
           true;
       default -> false;
     };
+  }
+
+  /** The others that do have their handler run on another thread, which is no part of the run. */
+  private static boolean recovers(InvokeInstruction call) {
+    return RECOVERING.contains(call.name().stringValue())
+        && (call.owner().asSymbol().equals(FUTURE) || call.owner().asSymbol().equals(STAGE));
   }
 
   private static boolean isJoin(InvokeInstruction call) {

@@ -6,6 +6,8 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** What woven code calls. It is public for that reason alone. */
@@ -103,6 +105,23 @@ public final class RunChecks {
     if (error != null && ActorThread.current() instanceof ActorThread thread) {
       thread.ranOut(error);
     }
+  }
+
+  /** As {@link #caught}, for what a future's {@code exceptionally} is given. */
+  public static <T extends Throwable, R> Function<T, R> catching(Function<T, R> handler) {
+    return thrown -> {
+      caught(thrown);
+      return handler.apply(thrown);
+    };
+  }
+
+  /** The same, for {@code handle}. */
+  public static <V, T extends Throwable, R> BiFunction<V, T, R> catching(
+      BiFunction<V, T, R> handler) {
+    return (value, thrown) -> {
+      caught(thrown);
+      return handler.apply(value, thrown);
+    };
   }
 
   /** Stands in for {@link CompletableFuture#join}, which an interrupt does not end. */

@@ -2,6 +2,7 @@ package dev.tern.server.guard;
 
 import dev.tern.api.Interceptor;
 import dev.tern.api.spi.ActorType;
+import dev.tern.api.spi.weave.TaskCodeWeaver;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
@@ -227,9 +228,19 @@ public final class WeavingLoader extends URLClassLoader {
 
   private byte[] woven(String name, byte[] original) {
     try {
-      return CheckWeaver.weave(original, hierarchy, calls);
+      return CheckWeaver.weave(withTaskHooks(name, original), hierarchy, calls);
     } catch (IllegalArgumentException e) {
       LOG.info("{} gets no checks, so it can only be stopped by force: {}", name, e.getMessage());
+      return original;
+    }
+  }
+
+  /** A library has met no compiler of Tern's, and an older jar not this one. */
+  private static byte[] withTaskHooks(String name, byte[] original) {
+    try {
+      return TaskCodeWeaver.weave(original);
+    } catch (IllegalArgumentException e) {
+      LOG.info("A task cannot see the futures and the work of {}: {}", name, e.getMessage());
       return original;
     }
   }

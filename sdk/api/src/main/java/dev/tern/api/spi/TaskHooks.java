@@ -1,6 +1,7 @@
 package dev.tern.api.spi;
 
 import dev.tern.api.Tern;
+import dev.tern.api.spi.weave.WorkSite;
 import java.util.Arrays;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -14,10 +15,10 @@ public final class TaskHooks {
   /**
    * Blocking work, and what is known of the place where it was written.
    *
-   * @param site the class of its lambda
+   * @param written the work as the game wrote it, without wrappers
    * @param signature the type of its result, as the JVM writes it
    */
-  public record KnownWork<T>(Callable<T> work, Class<?> site, String signature)
+  public record KnownWork<T>(Callable<T> work, Callable<T> written, String signature)
       implements Callable<T> {
     public static <T> KnownWork<T> of(Callable<T> work) {
       return (KnownWork<T>) typed(work, Object.class.descriptorString());
@@ -25,7 +26,7 @@ public final class TaskHooks {
 
     /** The same, done by way of a wrapper. */
     public KnownWork<T> through(Callable<T> wrapper) {
-      return new KnownWork<>(wrapper, site, signature);
+      return new KnownWork<>(wrapper, written, signature);
     }
 
     @Override
@@ -34,11 +35,18 @@ public final class TaskHooks {
     }
   }
 
+  /** A future that one run of a task has made. */
+  public interface OfRun {
+    boolean belongsTo(Tern context);
+  }
+
   private TaskHooks() {}
 
-  /** Stands in for a future that the JDK has made. Within a task, its handlers are seen. */
+  /**
+   * Stands in for a future of the JDK's or of another run. Within a task, its handlers are seen.
+   */
   public static <T> CompletableFuture<T> adopt(CompletableFuture<T> plain) {
-    if (plain.getClass().getModule() != CompletableFuture.class.getModule() || !RUNNING.isBound()) {
+    if (!RUNNING.isBound() || !isForeign(plain)) {
       return plain;
     }
     CompletableFuture<T> own = RUNNING.get().newFuture();
@@ -62,6 +70,17 @@ public final class TaskHooks {
 
   /** Work that is passed on keeps the type that it had where it was written. */
   public static <T> Callable<T> typed(Callable<T> work, String signature) {
-    return work instanceof KnownWork ? work : new KnownWork<>(work, work.getClass(), signature);
+    return work instanceof KnownWork ? work : new KnownWork<>(work, work, signature);
+  }
+
+  /** Says where a lambda that has just been made was written. */
+  public static void noteSite(Object lambda, String site) {
+    WorkSite.note(lambda.getClass(), site);
+  }
+
+  private static boolean isForeign(CompletableFuture<?> future) {
+    return future instanceof OfRun it
+        ? !it.belongsTo(RUNNING.get())
+        : future.getClass().getModule() == CompletableFuture.class.getModule();
   }
 }

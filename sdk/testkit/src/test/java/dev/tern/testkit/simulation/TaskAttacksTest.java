@@ -28,6 +28,8 @@ final class TaskAttacksTest {
       """
       static final class Receipt { final String id; Receipt(String id) { this.id = id; } }
       interface Kept { java.util.concurrent.CompletableFuture<?> DONE = java.util.concurrent.CompletableFuture.completedFuture(0); }
+      static java.util.concurrent.CompletableFuture<Void> ofAnotherTask;
+      @Task static java.util.concurrent.CompletableFuture<Void> keep(TaskContext context) { return ofAnotherTask = ShopRef.of(context, "ana").agree(); }
       String notes = "";
       @Update void note(String note) { notes += note + ";"; }
       @Update void agree() {}
@@ -98,7 +100,10 @@ final class TaskAttacksTest {
         "far.decline().runAfterBoth(Kept.DONE.thenRun(() -> bug()), () -> {})",
         "far.decline().runAfterBoth(java.util.concurrent.CompletableFuture.completedStage(0).thenRun(() -> bug()), () -> {})",
         "far.decline().runAfterBoth(java.util.concurrent.CompletableFuture.failedStage(new IllegalStateException()), () -> {})",
-        "java.util.concurrent.CompletableFuture.allOf(far.decline(), java.util.Optional.of(new Error()).map(java.util.concurrent.CompletableFuture::failedFuture).get())"
+        "java.util.concurrent.CompletableFuture.allOf(far.decline(), java.util.Optional.of(new Error()).map(java.util.concurrent.CompletableFuture::failedFuture).get())",
+        "java.util.concurrent.CompletableFuture.allOf(far.decline(), Optional.<Runnable>of(() -> bug()).map(Kept.DONE::thenRun).get())",
+        "java.util.concurrent.CompletableFuture.allOf(far.decline(), ((java.util.function.BiFunction<java.util.concurrent.CompletableFuture<?>, Runnable, java.util.concurrent.CompletableFuture<Void>>) java.util.concurrent.CompletableFuture::thenRun).apply(Kept.DONE, () -> bug()))",
+        "self.keep().thenCompose(_ -> java.util.concurrent.CompletableFuture.allOf(far.decline(), ofAnotherTask.thenRun(() -> bug())))"
       })
   void aBugBesideARejectionIsListed(String rest) {
     deploy("return self.note(\"take\").thenCompose(_ -> %s);".formatted(rest));

@@ -1,0 +1,35 @@
+# How a task's log knows its work
+
+A log knew an update by its actor, method and arguments, and blocking work by nothing. So work [heard another's result](bugs/A10601-work-hears-anothers-result.md).
+A name for work must outlast a recompile, a mended body and added work, and must tell the pieces of a loop apart. [The runtime's page](../runtime/core/effects.md#blocking-work) has the rules.
+
+| option | why not |
+| --- | --- |
+| Have users name each piece, as Temporal and Restate do | It is the only way with no holes, but breaks every released program. |
+| The lambda's line or number | Any edit shifts them. |
+| A hash of its body | Mending work that fails is the usual reason to deploy while tasks wait. |
+| Code and place, without values | A helper or a loop has one lambda for all its pieces. |
+| Match only work that has ended | Work in doubt would be replaced unseen, and its minted key given to other work. |
+| Code, place and values | Chosen. |
+
+## Settings and tokens
+
+With values in the mark, work that captures a token is stranded as soon as that changes. At run time a changed token looks just like a changed item, so no comparison of values can help.
+The class file does tell them apart. `CapturedSources` follows each captured value back. If it rests only on services, static members, constants and what the work captures anyway, it distinguishes no two pieces, and the mark holds how it was read beside its value. Either may match.
+So the analysis can only let more through, and where it gives up the task is stuck and not wrong. It gives up at parameters, branches and anything taken out of a collection, since a loop over a setting's list must not go by order.
+A builder that is shown a loop's variable taints all that comes of it, even earlier in the loop.
+
+At first the work's own body could taint a value, and a list of tokens that it passed on was stranded.
+
+## Where the marks are made
+
+The compiler's weaver wrapped work only where it knew the result's type, and saw no library. Sites are now found in the class file alone, by code that the compiler and the node's loader share.
+A lambda is not wrapped. Its class is noted, so a `Supplier` that a helper does as work has a site too, and counts as a captured value with code of its own.
+
+## Sleeps
+
+A sleep's length was to propose its number, so that sleeps from a shuffled set would find their places. But a build may change lengths, and then two sleeps could swap numbers where their order had been right. They still go by order, and the calls after them judge.
+
+## What the seeds found
+
+`WorkMarksTest` compiles fifty drawn tasks at once, since a compilation costs more than their runs. Its first batches found work that [was told a read's answer](bugs/N5-a-read-passes-for-work.md), which no mark could have stopped.

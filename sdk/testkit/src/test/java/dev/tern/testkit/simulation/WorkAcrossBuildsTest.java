@@ -1,0 +1,199 @@
+package dev.tern.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.api.Instances;
+import dev.tern.api.Services;
+import dev.tern.api.spi.ActorType;
+import dev.tern.api.spi.Output;
+import dev.tern.core.schema.Catalog;
+import dev.tern.core.task.StuckTask;
+import dev.tern.testkit.cluster.SimNode;
+import dev.tern.testkit.cluster.Wiring;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A purchase has done its first work and waits for its last, when its host starts again. */
+final class WorkAcrossBuildsTest {
+  private static final String BUYER =
+      """
+      static class Basket { String item; }
+      static class Parcel { final String item; Parcel(String item) { this.item = item; } }
+      record Call(SHOP shop, String name) implements java.util.concurrent.Callable<String> {
+        public String call() { return shop.work("ana", name); }
+      }
+      @Update void put(Basket basket) {}
+      static java.util.concurrent.CompletableFuture<Void> hear(
+          SHOP shop, String name, java.util.concurrent.CompletableFuture<String> work) {
+        return work.thenAccept(it -> shop.heard("ana", name, it));
+      }
+      @Task static java.util.concurrent.CompletableFuture<Void> buy(TaskContext context) {
+        SHOP shop = context.service(SHOP.class);
+        List<java.util.concurrent.CompletableFuture<Void>> all = new ArrayList<>();
+        %s
+        return java.util.concurrent.CompletableFuture.allOf(
+                all.toArray(java.util.concurrent.CompletableFuture[]::new))
+            .thenCompose(_ -> context.blocking(() -> shop.work("ana", "last")))
+            .thenRun(() -> shop.end("ana"));
+      }
+      """
+          .replace("SHOP", Workshop.class.getName());
+  private static final String SCREEN =
+      "all.add(hear(shop, \"screen\", context.blocking(() -> shop.work(\"ana\", \"screen\"))));\n";
+  private static final String CHARGE = SCREEN.replace("screen", "charge");
+
+  private final Scenario scenario = new Scenario(Wiring.DIRECT);
+  private final Workshop shop = new Workshop();
+
+  @Test
+  void oneWhoseWorkWasDroppedIsListedWithBothPlacesAndEndsUnderItsOwnBuild() {
+    deploy(SCREEN + CHARGE, CHARGE + SCREEN.replace("screen", "audit"));
+
+    assertThat(stuck())
+        .singleElement()
+        .matches(it -> it.reason().contains("work 1 of 3 in Buyer.buy, where this build has"));
+    start(SCREEN + CHARGE);
+    assertEnded();
+  }
+
+  @Test
+  void workInThePlaceOfAReadIsNotToldItsAnswerEvenForAMoment() {
+    deploy("all.add(context.sleep(Duration.ofMillis(1)).thenRun(() -> {}));", SCREEN);
+
+    assertThat(stuck()).hasSize(1);
+    assertThat(shop.misheard).isEmpty();
+  }
+
+  @Test
+  void workMayBeMendedAsLaterWorkIsAddedIfAnotherPieceStaysBetween() {
+    String later = "if (all.isEmpty()) { context.blocking(() -> 1); }";
+
+    deploy(SCREEN + CHARGE, SCREEN.replace("\"screen\")", "\"screen\", 2)") + CHARGE + later);
+
+    assertEnded();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "shop.token()",
+        "\"Bearer \" + shop.token().trim() + context.key()",
+        "shop.token().concat(item)",
+        "List.of(shop.token())",
+        "System.nanoTime()"
+      })
+  void workMayCaptureWhatChangesOutside(String read) {
+    String loop = loop("var setting = %s;".formatted(read), "item, setting");
+
+    deploy(loop, loop);
+
+    assertEnded();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          String name = item + shop.token().substring(0, 0);                  | name
+          String name = "a"; name = item; String last = name;                 | last
+          String name = item.equals("a") ? "a" : item.equals("b") ? "b" : "c"; | name
+          Basket basket = new Basket(); basket.item = item;                   | basket.item
+          var entry = Map.entry(item, 1);                                     | entry.getKey()
+          var names = Arrays.asList(""); names.set(0, item);                  | names.get(0)
+          var uri = java.net.URI.create(item);                                | uri.getPath()
+          var call = new Call(shop, item);                                    | call.name()
+          """)
+  void piecesOfALoopAreToldApartByWhatTheyCapture(String made, String name) {
+    deploy(loop(made, name), loop(made, name));
+
+    assertEnded();
+  }
+
+  @Test
+  void andSoIsWorkThatIsAClassOfItsOwn() {
+    String loop =
+        loop("", "item").replace("() -> shop.work(\"ana\", item)", "new Call(shop, item)");
+
+    deploy(loop, loop);
+
+    assertEnded();
+  }
+
+  @Test
+  void aCapturedRecordMayGainAComponent() {
+    String loop = loop("record Line(String item) {} Line line = new Line(item);", "line.item()");
+
+    deploy(
+        loop,
+        loop.replace("Line(String", "Line(long tax, String").replace("Line(item", "Line(5, item"));
+
+    assertEnded();
+  }
+
+  @Test
+  @ExpectedToFail("A10601")
+  void otherWorkInTheVerySamePlaceIsNoEdit() {
+    deploy(SCREEN, CHARGE);
+
+    assertThat(shop.misheard).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("A10601")
+  void piecesThatDifferOnlyInUnreadableObjectsAreToldApart() {
+    String loop = loop("Parcel parcel = new Parcel(item);", "parcel.item");
+
+    deploy(loop, loop);
+
+    assertThat(shop.misheard).isEmpty();
+  }
+
+  private static String loop(String made, String arguments) {
+    return """
+        for (String item : shop.setOf("a", "b", "c")) {
+          %s
+          all.add(hear(shop, item, context.blocking(() -> shop.work("ana", %s))));
+        }
+        """
+        .formatted(made, arguments);
+  }
+
+  private void deploy(String before, String after) {
+    shop.away.add("ana last");
+    start(before);
+    scenario.settled(
+        scenario.inWest, CompiledActors.request(type(before), "ana", "buy", new Output()));
+    List<String> order = List.copyOf(shop.setOf("a", "b", "c"));
+    while (order.equals(List.copyOf(shop.setOf("a", "b", "c")))) {
+      shop.starts++;
+    }
+    scenario.cluster.nodes().forEach(SimNode::crash);
+    shop.away.clear();
+    start(after);
+  }
+
+  private void start(String work) {
+    scenario.deploy(
+        new Catalog(List.of(type(work)), List.of(), Services.NONE.with(Workshop.class, shop)));
+    scenario.world.runForMs(90_000);
+  }
+
+  private void assertEnded() {
+    assertThat(stuck()).isEmpty();
+    assertThat(shop.ended).containsExactly("ana");
+    assertThat(shop.misheard).isEmpty();
+  }
+
+  private List<StuckTask> stuck() {
+    return scenario.west.nodes().getFirst().stuckTasks();
+  }
+
+  private static ActorType<?> type(String work) {
+    return CompiledActors.type("Buyer", Instances.SINGLE, BUYER.formatted(work));
+  }
+}

@@ -1,0 +1,55 @@
+package dev.tern.cli.acceptance;
+
+import static dev.tern.cli.acceptance.Patience.until;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Disk format 8 held the tasks and reminders of {@code tests/old-data/tasks/Sleeper.java}. */
+final class OldTasksIT {
+  private static final int PORT = 3800;
+
+  private final TestCluster cluster = new TestCluster(OldTasksIT.class);
+  @TempDir private Path old;
+
+  @AfterEach
+  void destroyTheCluster() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void theyEndOnTheirLoggedResultsAndTheirFirstArguments() throws Exception {
+    OldData data = new OldData(old);
+    String source = Files.readString(OldData.SOURCE.resolve("tasks/Sleeper.java"));
+    Path app =
+        data.compile(
+            Files.writeString(
+                old.resolve("Sleeper.java"), source.replace("OUTAGE = true", "OUTAGE = false")));
+    data.putBackDisks(cluster, "tasks-8", "--regions 1 --nodes 1 --app " + app, PORT);
+    cluster.run("up");
+    HttpEntrance http = cluster.http("virginia").getFirst();
+
+    for (String key : List.of("waits", "waitsLarge", "sleeps", "sleepsLarge", "retries")) {
+      until(
+          "the end of " + key,
+          () -> http.callWithKey("once", "Sleeper/%s/bet".formatted(key), "red", ""),
+          it -> it.is(Reply.Status.CONFIRMED));
+      awaitNotes(http, key, "old a old b", "blue");
+    }
+    awaitNotes(http, "posted", "old a old b", "blue");
+    awaitNotes(http, "planned", "new a new b", "blue");
+    List.of("reminded", "repeated", "lazy").forEach(it -> awaitNotes(http, it, "due"));
+  }
+
+  private static void awaitNotes(HttpEntrance http, String key, String... notes) {
+    until(
+        key + " to note " + List.of(notes),
+        () -> http.call("Sleeper/%s/entries".formatted(key)),
+        it -> it.served() && it.entries().equals(List.of(notes)));
+  }
+}
