@@ -72,9 +72,8 @@ public final class Catalog {
     return dropMarks.get(type.id());
   }
 
-  /** Whether a class that is no record is among the parameters or results of any method. */
-  public boolean passesAsValue(Class<?> type) {
-    return valueClasses.include(type);
+  public ValueClasses valueClasses() {
+    return valueClasses;
   }
 
   public Services services() {

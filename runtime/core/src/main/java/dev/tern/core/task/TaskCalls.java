@@ -335,7 +335,8 @@ final class TaskCalls {
 
   WorkMark markOf(Callable<?> piece) {
     if (marker == null) {
-      marker = new WorkMarker(catalog, log.stream("marks").nextLong(), givenServices);
+      marker =
+          new WorkMarker(catalog.valueClasses(), log.stream("marks").nextLong(), givenServices);
     }
     return marker.markOf(piece);
   }

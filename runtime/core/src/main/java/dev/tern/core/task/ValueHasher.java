@@ -1,8 +1,9 @@
 package dev.tern.core.task;
 
+import dev.tern.api.Tern;
 import dev.tern.api.spi.codec.Codec;
 import dev.tern.api.spi.codec.Shape.Scalar;
-import dev.tern.core.schema.Catalog;
+import dev.tern.core.schema.ValueClasses;
 import dev.tern.core.task.CapturedValue.Data;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
@@ -40,6 +41,8 @@ final class ValueHasher {
           "java\\.net\\.UR[IL]|java\\.io\\.File|sun\\.nio\\.fs\\.\\w+Path"
               + "|jdk\\.internal\\.net\\.http\\.ImmutableHttpRequest");
 
+  private static final Pattern OF_RUNTIME = Pattern.compile("dev\\.tern\\.(api|core|server)\\.");
+
   private static final ClassValue<List<Field>> FIELDS =
       new ClassValue<>() {
         @Override
@@ -52,14 +55,14 @@ final class ValueHasher {
         }
       };
 
-  private final Catalog catalog;
+  private final ValueClasses classes;
   private final long salt;
   private final IdentityHashMap<Object, Boolean> services;
   private final TreeMap<Integer, Integer> fields = new TreeMap<>();
   private int parts;
 
-  ValueHasher(Catalog catalog, long salt, IdentityHashMap<Object, Boolean> services) {
-    this.catalog = catalog;
+  ValueHasher(ValueClasses classes, long salt, IdentityHashMap<Object, Boolean> services) {
+    this.classes = classes;
     this.salt = salt;
     this.services = services;
   }
@@ -124,8 +127,9 @@ final class ValueHasher {
       case Byte _, Short _, Integer _, Long _ -> mix(salt + 1, ((Number) value).longValue());
       case Float _, Double _ ->
           mix(salt + 2, Double.doubleToLongBits(((Number) value).doubleValue()));
-      case Enum<?> it -> ofText(it.name());
+      case Enum<?> it -> ofText(classes.storedNameOf(it));
       case byte[] it -> ofBytes(it);
+      case Tern _ -> UNREADABLE;
       case Record it -> ofFields(it, path, place, depth + 1);
       case Optional<?> it -> ofSequence(it.stream().toList(), path, place, depth + 1);
       case Map.Entry<?, ?> it -> ofEntry(it, path, place, depth + 1);
@@ -137,8 +141,7 @@ final class ValueHasher {
       case Collection<?> it -> ofSequence(it, path, place, depth + 1);
       case Object it when it.getClass().isArray() -> ofArray(it, path, place, depth + 1);
       case Object it when isShownByText(it) -> ofText(it.toString());
-      case Object it when catalog.passesAsValue(it.getClass()) ->
-          ofFields(it, path, place, depth + 1);
+      case Object it when classes.include(it.getClass()) -> ofFields(it, path, place, depth + 1);
       default -> UNREADABLE;
     };
   }
@@ -155,7 +158,7 @@ final class ValueHasher {
     }
     boolean isVariant =
         Stream.of(holder.getClass().getInterfaces()).anyMatch(it -> !it.getModule().isNamed());
-    return ofText(isVariant ? holder.getClass().getSimpleName() : "");
+    return mix(salt + 8, isVariant ? classes.idOfVariant(holder.getClass()) : 0);
   }
 
   private long ofEntry(Map.Entry<?, ?> entry, long path, long place, int depth) {
@@ -213,6 +216,7 @@ final class ValueHasher {
 
   private static boolean hasLastingName(Class<?> type) {
     return !type.getModule().isNamed()
+        && !OF_RUNTIME.matcher(type.getName()).lookingAt()
         && !type.isHidden()
         && !type.isSynthetic()
         && !Proxy.isProxyClass(type)

@@ -2,7 +2,7 @@ package dev.tern.core.task;
 
 import dev.tern.api.spi.TaskHooks.KnownWork;
 import dev.tern.api.spi.weave.WorkSite;
-import dev.tern.core.schema.Catalog;
+import dev.tern.core.schema.ValueClasses;
 import dev.tern.core.task.CapturedValue.Code;
 import dev.tern.core.task.CapturedValue.Data;
 import java.lang.reflect.Field;
@@ -23,14 +23,14 @@ final class WorkMarker {
 
   private static final int MOST_LARGE = 16;
 
-  private final Catalog catalog;
+  private final ValueClasses classes;
   private final long salt;
   private final IdentityHashMap<Object, Boolean> services;
   private final IdentityHashMap<Object, Data> large = new IdentityHashMap<>(0);
 
   /** No player knows the {@code salt}, so none can choose two values with one hash. */
-  WorkMarker(Catalog catalog, long salt, IdentityHashMap<Object, Boolean> services) {
-    this.catalog = catalog;
+  WorkMarker(ValueClasses classes, long salt, IdentityHashMap<Object, Boolean> services) {
+    this.classes = classes;
     this.salt = salt;
     this.services = services;
   }
@@ -63,7 +63,7 @@ final class WorkMarker {
     if (large.get(value) instanceof Data known) {
       return known.from(source);
     }
-    ValueHasher hasher = new ValueHasher(catalog, salt, services);
+    ValueHasher hasher = new ValueHasher(classes, salt, services);
     Data data = hasher.hash(value, Modifier.isAbstract(declared.getModifiers()));
     if (hasher.parts() > LARGE_PARTS) {
       if (large.size() == MOST_LARGE) {

@@ -239,7 +239,7 @@ public final class WeavingLoader extends URLClassLoader {
   private static byte[] withTaskHooks(String name, byte[] original) {
     try {
       return TaskCodeWeaver.weave(original);
-    } catch (IllegalArgumentException e) {
+    } catch (RuntimeException e) {
       LOG.info("A task cannot see the futures and the work of {}: {}", name, e.getMessage());
       return original;
     }

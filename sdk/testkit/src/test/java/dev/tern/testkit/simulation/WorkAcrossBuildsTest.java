@@ -26,7 +26,10 @@ final class WorkAcrossBuildsTest {
       record Call(SHOP shop, String name) implements java.util.concurrent.Callable<String> {
         public String call() { return shop.work("ana", name); }
       }
-      @Update void put(Basket basket) {}
+      enum Tier { GOLD }
+      sealed interface Prize {}
+      record Cup() implements Prize {}
+      @Update void put(Basket basket, Tier tier, Prize prize) {}
       static java.util.concurrent.CompletableFuture<Void> hear(
           SHOP shop, String name, java.util.concurrent.CompletableFuture<String> work) {
         return work.thenAccept(it -> shop.heard("ana", name, it));
@@ -125,6 +128,15 @@ final class WorkAcrossBuildsTest {
   }
 
   @Test
+  void aCapturedConstantOrVariantMayBeRenamed() {
+    String loop = loop("Object[] won = {Tier.GOLD, new Cup()};", "item, won");
+
+    deploy(loop, loop.replace("GOLD", "GILT").replace("Cup", "Bowl"));
+
+    assertEnded();
+  }
+
+  @Test
   void aCapturedRecordMayGainAComponent() {
     String loop = loop("record Line(String item) {} Line line = new Line(item);", "line.item()");
 
@@ -194,6 +206,12 @@ final class WorkAcrossBuildsTest {
   }
 
   private static ActorType<?> type(String work) {
-    return CompiledActors.type("Buyer", Instances.SINGLE, BUYER.formatted(work));
+    String members =
+        work.contains("GILT")
+            ? BUYER
+                .replace("GOLD", "@RenamedFrom(\"GOLD\") GILT")
+                .replace("record Cup", "@RenamedFrom(\"Cup\") record Bowl")
+            : BUYER;
+    return CompiledActors.type("Buyer", Instances.SINGLE, members.formatted(work));
   }
 }
