@@ -19,7 +19,7 @@ The class file does tell them apart. `CapturedSources` follows each captured val
 So the analysis can only let more through, and where it gives up the task is stuck and not wrong. It gives up at parameters, branches and anything taken out of a collection, since a loop over a setting's list must not go by order.
 A builder that is shown a loop's variable taints all that comes of it, even earlier in the loop.
 
-At first the work's own body could taint a value, and a list of tokens that it passed on was stranded.
+At first the work's own body could taint a value, and a list of tokens that it passed on was stranded. The simulator then stranded a task whose work captured whether a set outside had its name, so `contains` now has a source.
 
 ## Where the marks are made
 

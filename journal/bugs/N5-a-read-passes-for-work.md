@@ -8,7 +8,7 @@
 
 **Cause** A read is asked and answered within one step, so its answer is told before that step's calls are compared. The replay guessed from an answer's form whether it was work's.
 
-**Fix** In every format, work starts only once a step has it. So any answer but a timeout, for work that no earlier step has, shows that the run diverges. The guess is gone.
+**Fix** In every format, work starts only once a step has it. So any answer but a timeout, for work that no earlier step has, shows that the run diverges. So does a result for such an update, which later seeds found listed as unreadable. The guess is gone.
 
 **Cost** None.
 

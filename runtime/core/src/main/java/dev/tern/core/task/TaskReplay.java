@@ -115,7 +115,7 @@ final class TaskReplay {
     Told told = steps.get(step).heard().get(index);
     if (!(open.get(told.call()) instanceof TaskCall call)
         || told.hasOtherResultThan(call.resultMark)
-        || isReadTakenForWork(told, call)) {
+        || isOfARead(told, call)) {
       diverged();
       return false;
     }
@@ -156,9 +156,15 @@ final class TaskReplay {
     return false;
   }
 
-  /** Work starts only once a step has it, but a read is asked and answered within one. */
-  private static boolean isReadTakenForWork(Told told, TaskCall call) {
-    return call.work != null && !call.logged && !told.answer().equals(Target.TIMED_OUT);
+  /**
+   * Only a read is asked and answered within one step. Any other call leaves once a step has it,
+   * and until then can only time out, or be an update for a region that never joined.
+   */
+  private static boolean isOfARead(Told told, TaskCall call) {
+    return call.kind != TaskCall.Kind.READ
+        && !call.logged
+        && !told.answer().equals(Target.TIMED_OUT)
+        && (call.work != null || told.answer() instanceof Answer.Confirmed);
   }
 
   private boolean mayBeHalfUndone(TaskCall call) {

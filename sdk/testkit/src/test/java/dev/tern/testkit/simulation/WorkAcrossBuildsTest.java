@@ -87,6 +87,7 @@ final class WorkAcrossBuildsTest {
         "\"Bearer \" + shop.token().trim() + context.key()",
         "shop.token().concat(item)",
         "List.of(shop.token())",
+        "List.of(shop.token()).contains(\"token 0\")",
         "System.nanoTime()"
       })
   void workMayCaptureWhatChangesOutside(String read) {

@@ -73,11 +73,12 @@ final class CapturedSources {
       Set<Value> reached = new HashSet<>(Set.of(this));
       for (Deque<Value> next = new ArrayDeque<>(reached); !next.isEmpty(); ) {
         Value it = next.remove();
-        int place = captured.indexOf(it);
-        if (it.hash != 0) {
+        int place = it == this ? -1 : captured.indexOf(it);
+        if (place < 0 || !isPlain(types.parameterType(place))) {
+          if (it.hash == 0) {
+            return 0;
+          }
           it.inputs.stream().filter(reached::add).forEach(next::add);
-        } else if (place < 0 || !isPlain(types.parameterType(place))) {
-          return 0;
         }
       }
       return hash;
@@ -171,7 +172,9 @@ final class CapturedSources {
     Value result = new Value();
     result.isSequence = SEQUENCE.matcher(type.descriptorString()).matches();
     result.remembers = !isPlain(type);
-    if (operands.stream().noneMatch(it -> it.isSequence)) {
+    boolean takesNothingOut =
+        step instanceof InvokeInstruction it && it.name().equalsString("contains");
+    if (takesNothingOut || operands.stream().noneMatch(it -> it.isSequence)) {
       result.hash = hashes.of(step);
       operands.forEach(it -> result.hash = CodeHashes.mix(result.hash, it.hash));
     }
