@@ -27,12 +27,7 @@ public record ErasureList(Path folder, long family) {
     return new ErasureList(parentOf(backup.path()), family);
   }
 
-  /** Where the list is kept, given a folder of backups or one of them. */
-  public static Path folderFor(Path backups) {
-    return new BackupFolder(backups).hasManifest() ? parentOf(backups) : backups;
-  }
-
-  private static Path parentOf(Path backup) {
+  static Path parentOf(Path backup) {
     return backup.toAbsolutePath().resolve("..").normalize();
   }
 
@@ -115,7 +110,7 @@ public record ErasureList(Path folder, long family) {
     return found;
   }
 
-  private static boolean isOlder(BackupFolder backup) {
+  static boolean isOlder(BackupFolder backup) {
     try {
       return !backup.describe().hasErasureList();
     } catch (RecoveryFailed _) {

@@ -9,10 +9,10 @@ import dev.tern.core.data.Erasure;
 import dev.tern.local.LocalClusterException;
 import dev.tern.recovery.BackupFolder;
 import dev.tern.recovery.BackupReader;
+import dev.tern.recovery.BackupTree;
 import dev.tern.recovery.ErasureList;
 import dev.tern.recovery.RecoveryFailed;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -25,7 +25,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -54,7 +53,7 @@ final class EraseCommand implements Callable<Integer> {
       names = "--backups",
       paramLabel = "FOLDER",
       description =
-          "The folder of backups. Add the actors to its list, which every restore reads, and name those that still hold one.")
+          "The folder of backups. Add the actors to each list in it or below it, which restores read, and name those that still hold one.")
   @Nullable Path backups;
 
   @Mixin ErasuresOption erasures;
@@ -83,13 +82,13 @@ final class EraseCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws InterruptedException {
-    if (listFolder().isEmpty() && !withoutBackups) {
+    if (!namesList() && !withoutBackups) {
       throw new ParameterException(
           command.commandLine(),
           "A restore would bring the actors back, unless they are in the list beside the backups. Nothing was erased. Name that folder with --backups. If there is no backup, give --without-backups.");
     }
     // A folder that cannot be read erases nothing. It is listed again after the wait.
-    var _ = backupFolders("Nothing was erased.");
+    var _ = tree("Nothing was erased.");
     try (StateRequests requests = new StateRequests(where, authority, Duration.ofMinutes(1))) {
       // All are looked up first, so that a slip in one name erases none.
       Map<String, ActorId> actors = new LinkedHashMap<>();
@@ -101,8 +100,9 @@ final class EraseCommand implements Callable<Integer> {
         actors.put(target, ActorRow.read(new Input(found.body())).actor());
       }
       boolean done = erase(requests);
-      backupFolders("Repeat the command.").forEach(folder -> search(folder, actors));
-      if (listFolder().isEmpty()) {
+      tree("Repeat the command.")
+          .ifPresent(it -> it.backups().forEach(folder -> search(folder, actors)));
+      if (!namesList()) {
         say(
             "The next backup adds them to the list of erased actors. Until then a new cluster would have them again, unless you repeat this with --backups.");
       }
@@ -150,18 +150,29 @@ final class EraseCommand implements Callable<Integer> {
   /** They are listed as soon as they are deleted, since the rest may take a week. */
   private void list(List<Erasure> made) {
     if (listed.addAll(made)) {
-      listFolder().ifPresent(it -> new ErasureList(it, made.getFirst().family()).add(made));
+      listsOf(made.getFirst().family()).forEach(it -> it.add(made));
     }
   }
 
-  private Optional<Path> listFolder() {
-    return erasures.folder().or(() -> Optional.ofNullable(backups).map(ErasureList::folderFor));
+  private boolean namesList() {
+    return backups != null || erasures.folder().isPresent();
   }
 
-  private List<Path> backupFolders(String ifUnreadable) {
-    try (Stream<Path> all = backups == null ? Stream.of() : Files.list(backups)) {
-      List<Path> folders = all.filter(Files::isDirectory).sorted().toList();
-      return folders.isEmpty() && backups != null ? List.of(backups) : folders;
+  private List<ErasureList> listsOf(long family) {
+    List<ErasureList> lists = new ArrayList<>();
+    erasures.folder().ifPresent(it -> lists.add(new ErasureList(it, family)));
+    if (tree("Repeat the command.").orElse(null) instanceof BackupTree tree) {
+      lists.addAll(tree.lists(family));
+      if (lists.isEmpty()) {
+        lists.add(tree.firstList(family));
+      }
+    }
+    return lists;
+  }
+
+  private Optional<BackupTree> tree(String ifUnreadable) {
+    try {
+      return backups == null ? Optional.empty() : Optional.of(BackupTree.under(backups));
     } catch (IOException e) {
       throw new LocalClusterException(backups + " cannot be read (" + e + "). " + ifUnreadable, e);
     }
