@@ -11,7 +11,6 @@ import dev.tern.testkit.world.World;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Shards move to a new group, for which the standby has no room, so only the spare takes them. */
 final class MoveBesideFullStandbyTest {
@@ -21,7 +20,6 @@ final class MoveBesideFullStandbyTest {
   }
 
   @Test
-  @ExpectedToFail("R9502")
   void theStandbyAloneStillHasWhatTheyHeldBefore() {
     assertThat(failureOf(false)).isNull();
   }

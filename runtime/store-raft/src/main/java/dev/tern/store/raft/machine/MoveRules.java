@@ -56,7 +56,7 @@ record MoveRules(RegionRules rules, Tables tables, Tables.Writer writer) {
       case MoveStep.Refuse _ -> !was.taken && was.move <= move;
       case MoveStep.Resume _ -> was.is(Phase.LEAVING, move) || was.is(Phase.SEALED, move);
       case MoveStep.Release _ -> was.is(Phase.SEALED, move);
-      case MoveStep.Discard _ -> was.is(Phase.DISCARDING, move);
+      case MoveStep.Discard _ -> was.is(Phase.RELEASED, move) || was.is(Phase.DISCARDING, move);
       case MoveStep.Erased it -> was.phase == Phase.AWAY && was.erasedThrough < it.mark();
     };
   }
@@ -104,7 +104,7 @@ record MoveRules(RegionRules rules, Tables tables, Tables.Writer writer) {
         }
         enter(custody, Phase.HELD, step.move() + 1, rules.group());
       }
-      case MoveStep.Release _ -> custody.phase = Phase.DISCARDING;
+      case MoveStep.Release _ -> custody.phase = Phase.RELEASED;
       case MoveStep.Discard it -> {
         write(shard, it.rows());
         custody.phase = it.last() ? Phase.AWAY : Phase.DISCARDING;

@@ -25,9 +25,14 @@ public final class ShardCustody {
     /** It is whole here and not served. Only the peer's log says whose it is. */
     SEALED,
     ARRIVING,
-    /** It is another's, and rows of it are left here. */
+    /** It is another's, and some rows of it are left here. */
     DISCARDING,
-    AWAY
+    AWAY,
+    /**
+     * The peer has taken it, and all its rows are still here. They stay while the standby needs
+     * them.
+     */
+    RELEASED
   }
 
   private final int shard;
@@ -88,7 +93,7 @@ public final class ShardCustody {
     return new MoveStep.Take(sentPages, sealed, shownColdStart);
   }
 
-  /** Whether the group has all of the shard, as it was at some time. */
+  /** Whether the group has all of the shard, as it was at some time, and has not let it go. */
   public boolean isWhole() {
     return phase.compareTo(Phase.SEALED) <= 0;
   }

@@ -288,7 +288,7 @@ public final class TableMachine implements ReplicatedStateMachine {
                   ? new Input(it).readLong()
                   : 0;
           case AWAY -> custody.erasedThrough;
-          case LEAVING, SEALED, ARRIVING, DISCARDING -> -1;
+          case LEAVING, SEALED, ARRIVING, RELEASED, DISCARDING -> -1;
         };
     return Math.min(reached, cuts.oldestErasureMark(shard));
   }

@@ -113,7 +113,7 @@ public final class PlacementAgent {
         Stream.concat(region.stream(), settings.directoryFounders().stream()).distinct().toList();
     routes = new ShardRoutes(loop, network, self, region, settings.groups());
     directoryGroup = new GroupClient(loop, network, self, DIRECTORY, world);
-    mover = new ShardMover(loop, workers, routes, holdings, settings);
+    mover = new ShardMover(loop, workers, routes, holdings, shipping, settings);
     reclaim = new SpaceReclaim(loop, platform.background(), holdings);
     holdings.onChange(mover::round);
     growth =

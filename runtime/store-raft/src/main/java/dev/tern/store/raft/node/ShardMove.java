@@ -37,7 +37,8 @@ final class ShardMove {
       ShardRoutes routes,
       LocalReplica replica,
       TableMachine machine,
-      int group) {}
+      int group,
+      ShippingService shipping) {}
 
   private final Source source;
   private final int shard;
@@ -72,10 +73,38 @@ final class ShardMove {
         () -> {
           switch (custody.phase()) {
             case LEAVING, SEALED -> askForOutcome();
-            case DISCARDING -> discard(new byte[0]);
-            case HELD, ARRIVING, AWAY -> end(custody);
+            case DISCARDING -> discard();
+            case HELD, ARRIVING, RELEASED, AWAY -> end(custody);
           }
         });
+  }
+
+  /**
+   * Finds out whether the standby itself holds all that the peer has logged so far, and so each
+   * shard that was released to it. Its spare's word is not enough, since the standby may be all
+   * that is left of the region. {@code then} is told only if it does.
+   */
+  void awaitStandby(Runnable then) {
+    there(
+        new MoveStep.Look(),
+        _ ->
+            source
+                .shipping()
+                .askStandby(
+                    custody.peer(),
+                    needs,
+                    holds -> {
+                      if (holds) {
+                        then.run();
+                      } else {
+                        end(custody);
+                      }
+                    }));
+  }
+
+  /** Deletes the rows of a released shard, which the standby must hold in its new group. */
+  void discard() {
+    discard(new byte[0]);
   }
 
   private void askForOutcome() {
@@ -149,7 +178,16 @@ final class ShardMove {
   }
 
   private void release() {
-    here(custody.move(), new MoveStep.Release(), () -> discard(new byte[0]));
+    here(
+        custody.move(),
+        new MoveStep.Release(),
+        () -> {
+          if (source.shipping().hasNoStandby(needs)) {
+            discard();
+          } else {
+            end(custody);
+          }
+        });
   }
 
   private void discard(byte[] from) {

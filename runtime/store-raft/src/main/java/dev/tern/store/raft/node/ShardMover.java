@@ -16,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,6 +25,7 @@ final class ShardMover {
   private static final Logger LOG = LoggerFactory.getLogger(ShardMover.class);
   private static final int MOVES_AT_ONCE = 4;
   private static final long SETTLE_AGAIN_MS = 50;
+  private static final long ASK_AGAIN_MS = 500;
 
   /** Only what a failed move has left in its target can turn up meanwhile. */
   private static final long REST_MS = 30_000;
@@ -35,6 +37,7 @@ final class ShardMover {
   private final DiskWorkers workers;
   private final ShardRoutes routes;
   private final LocalReplicas holdings;
+  private final ShippingService shipping;
   private final int founded;
   private final boolean guest;
   private final Set<Integer> sweeping = new HashSet<>();
@@ -45,7 +48,9 @@ final class ShardMover {
       DiskWorkers workers,
       ShardRoutes routes,
       LocalReplicas holdings,
+      ShippingService shipping,
       StoreSettings settings) {
+    this.shipping = shipping;
     this.loop = loop;
     this.workers = workers;
     this.routes = routes;
@@ -68,7 +73,8 @@ final class ShardMover {
               && it.layout().equals(layout)
               && loop.millis() < it.untilMs())
           && sweeping.add(group)) {
-        Sweep sweep = new Sweep(new ShardMove.Source(loop, workers, routes, local, machine, group));
+        Sweep sweep =
+            new Sweep(new ShardMove.Source(loop, workers, routes, local, machine, group, shipping));
         workers.read(
             loop,
             // A promotion reaches the groups one by one.
@@ -105,6 +111,7 @@ final class ShardMover {
       if (!all.isEmpty() && all.stream().allMatch(it -> isInPlace(it, layout))) {
         resting.put(source.group(), new Rest(term, layout, loop.millis() + REST_MS));
       }
+      Map<Integer, List<ShardCustody>> released = new TreeMap<>();
       for (ShardCustody it : all) {
         switch (it.phase()) {
           case HELD -> {
@@ -113,9 +120,11 @@ final class ShardMover {
             }
           }
           case LEAVING, SEALED, DISCARDING -> settle(it);
+          case RELEASED -> released.computeIfAbsent(it.peer(), _ -> new ArrayList<>()).add(it);
           case ARRIVING, AWAY -> {}
         }
       }
+      released.values().forEach(this::discardOnceShipped);
       // So that every target is kept busy, and no shard that cannot move holds up the rest.
       Collections.shuffle(left, loop.random());
       for (int i = 0; i < MOVES_AT_ONCE; i++) {
@@ -148,6 +157,36 @@ final class ShardMover {
                 endOne();
               })
           .moveTo(layout().groupOf(next.shard()));
+    }
+
+    /** One question does for all the shards that one group has taken. A later pass asks again. */
+    private void discardOnceShipped(List<ShardCustody> shards) {
+      running++;
+      new ShardMove(source, shards.getFirst(), _ -> loop.scheduleMs(ASK_AGAIN_MS, this::endOne))
+          .awaitStandby(
+              () -> {
+                for (int i = 0; i < MOVES_AT_ONCE; i++) {
+                  discardNext(shards);
+                }
+                endOne();
+              });
+    }
+
+    private void discardNext(List<ShardCustody> shards) {
+      if (shards.isEmpty()) {
+        return;
+      }
+      running++;
+      new ShardMove(
+              source,
+              shards.removeLast(),
+              outcome -> {
+                if (outcome != null) {
+                  discardNext(shards);
+                }
+                endOne();
+              })
+          .discard();
     }
 
     /** The shard may be sealed, so this goes on for as long as the replica leads. */

@@ -81,6 +81,21 @@ public final class ShippingService {
     }
   }
 
+  /** Whether the region certainly has none, as of the term that a group's vector shows. */
+  boolean hasNoStandby(LogVector reached) {
+    Standby plan = agent == null ? Standby.NEVER : agent.plan();
+    return plan.region() == 0 && plan.term() >= reached.term();
+  }
+
+  /** Whether the standby itself holds a group as far as its vector had come, or there is none. */
+  void askStandby(int group, LogVector reached, Consumer<Boolean> answer) {
+    if (agent == null || hasNoStandby(reached)) {
+      answer.accept(hasNoStandby(reached));
+    } else {
+      agent.askStandby(group, reached, holds -> loop.execute(() -> answer.accept(holds)));
+    }
+  }
+
   void progress(int group, long id, LogVector known, Consumer<ReplicaReply> respond) {
     if (agent == null
         || !(holdings.get(group) instanceof LocalReplica local && local.replica().leads())) {

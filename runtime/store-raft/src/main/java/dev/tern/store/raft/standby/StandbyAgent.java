@@ -8,6 +8,7 @@ import dev.tern.core.port.Loop;
 import dev.tern.core.port.Network;
 import dev.tern.core.port.Peer;
 import dev.tern.core.port.Protocol;
+import dev.tern.core.port.Result;
 import dev.tern.core.standby.Shipper;
 import dev.tern.core.standby.StandbyHeader;
 import dev.tern.core.standby.StandbyReply;
@@ -170,6 +171,28 @@ public final class StandbyAgent implements AutoCloseable {
           if (shipments.get(group) instanceof Shipment it) {
             it.shipper().hurry(notice);
           }
+        });
+  }
+
+  /** Whether the standby answers that it holds a group, of any leader, as far as a vector names. */
+  public void askStandby(int group, LogVector reached, Consumer<Boolean> answer) {
+    loop.execute(
+        () -> {
+          if (plan.region() == 0 || plan.term() < reached.term()) {
+            answer.accept(false);
+            return;
+          }
+          holders
+              .link(() -> topology, region)
+              .request(
+                  plan.region(),
+                  group,
+                  new StandbyRequest.Ask(),
+                  result ->
+                      answer.accept(
+                          result instanceof Result.Ok<StandbyReply>(StandbyReply it)
+                              && it.header().role() == StandbyHeader.Role.STANDBY
+                              && it.header().through().position() >= reached.position(group)));
         });
   }
 
