@@ -109,6 +109,13 @@ public record BackupFolder(Path path, BackupFiles files, @Nullable BackupReader 
     return readFile(manifest, shard).stream().map(ShardBackup::actors).toList();
   }
 
+  /** Whether it has anything at all of a shard. */
+  boolean hasRows(BackupManifest manifest, int shard) {
+    return manifest.hasEveryRow()
+        ? readStored(manifest, shard).stream().anyMatch(it -> !it.rows().isEmpty())
+        : read(manifest, shard).stream().anyMatch(it -> it.sightings().findAny().isPresent());
+  }
+
   /** All of a shard in each of the regions of a {@linkplain BackupManifest#cut cut}. */
   List<StoredShard> readStored(BackupManifest manifest, int shard) {
     return readFile(manifest, shard).stream().map(ShardBackup::stored).toList();

@@ -11,6 +11,7 @@ import dev.tern.core.directory.Topology;
 import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a backup holds.
@@ -28,6 +29,7 @@ import java.util.List;
  * @param cut whether it has every row of those regions, and no effect without its cause. A power
  *     cut could have left them so.
  * @param cutNumber that which all bears that followed the cut in those regions, or 0
+ * @param disks null unless it is of stopped disks, and of format 8 or later
  */
 public record BackupManifest(
     int format,
@@ -43,9 +45,11 @@ public record BackupManifest(
     List<Integer> unshipped,
     List<Integer> untrusted,
     boolean cut,
-    long cutNumber) {
+    long cutNumber,
+    @Nullable DiskContents disks) {
   private static final int FIRST_TO_HOLD_LETTERS = 3;
   private static final int FIRST_WITH_ERASURE_LIST = 7;
+  private static final int FIRST_WITH_EVERY_ROW = 7;
 
   /** Whether the release that took this backup held letters while it ran. */
   boolean heldLetters() {
@@ -55,6 +59,11 @@ public record BackupManifest(
   /** Whether the command that took it kept an {@link ErasureList} beside it. */
   boolean hasErasureList() {
     return format >= FIRST_WITH_ERASURE_LIST;
+  }
+
+  /** Whether its files hold whole shards, and not only their actors. */
+  boolean hasEveryRow() {
+    return format >= FIRST_WITH_EVERY_ROW;
   }
 
   /** Whether a new cluster can start on it as after a power cut. */
@@ -88,7 +97,8 @@ public record BackupManifest(
         List.of(),
         untrusted,
         cut,
-        0); // The heir numbers its cuts afresh.
+        0, // The heir numbers its cuts afresh.
+        disks);
   }
 
   public List<String> regionNames() {
@@ -185,7 +195,8 @@ public record BackupManifest(
             in.remaining() > 0 ? in.readList(Input::readVarInt) : List.of(),
             in.remaining() > 0 ? in.readList(Input::readVarInt) : List.of(),
             in.remaining() > 0 && in.readBoolean(), // Nor has format 6.
-            in.remaining() > 0 ? in.readLong() : 0); // Nor has format 7.
+            in.remaining() > 0 ? in.readLong() : 0, // Nor has format 7.
+            in.remaining() > 0 ? DiskContents.read(in) : null);
     in.expectEnd();
     if (manifest.digests.size() != Limits.SHARDS) {
       throw new Malformed("a manifest lacks the digests of some shards");
@@ -202,5 +213,8 @@ public record BackupManifest(
     out.writeList(unshipped, (id, to) -> to.writeVarLong(id));
     out.writeList(untrusted, (id, to) -> to.writeVarLong(id)).writeBoolean(cut);
     out.writeLong(cutNumber);
+    if (disks != null) {
+      disks.write(out);
+    }
   }
 }

@@ -167,9 +167,25 @@ final class BackupSelection {
         && backup.regions().stream().allMatch(it -> passedOver(backup, it).isEmpty());
   }
 
+  /**
+   * Disks that may have gone back have no place in the operator's order. So a backup replaces them
+   * only if it shows that their site had ended by then.
+   */
+  private boolean replaces(Source whole, Source other) {
+    Topology then = whole.manifest().topology();
+    BackupManifest backup = other.manifest();
+    return suffices(whole.manifest())
+        && backup.regions().stream()
+            .allMatch(
+                it ->
+                    backup.mayBeStale(it)
+                        ? then.gone(it) || backup.predatesPromotion(it, then)
+                        : whole.rank() > other.rank());
+  }
+
   private String whyLeftOut(Source source) {
     BackupManifest backup = source.manifest();
-    if (given.stream().anyMatch(it -> it.rank() > source.rank() && suffices(it.manifest()))) {
+    if (given.stream().anyMatch(it -> replaces(it, source))) {
       return "a newer backup is whole";
     }
     if (backup.stopped() && passedOver(backup, backup.regions().getFirst()).isPresent()) {

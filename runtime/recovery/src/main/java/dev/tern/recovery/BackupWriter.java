@@ -11,6 +11,7 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Writes one backup: each shard's file, in any order, and then the manifest. */
 public final class BackupWriter {
@@ -66,15 +67,15 @@ public final class BackupWriter {
       List<Integer> unshipped,
       List<Integer> untrusted,
       long cutNumber) {
-    return finish(cluster, startedAt, topology, regions, unshipped, untrusted, false, cutNumber);
+    return finish(cluster, startedAt, topology, regions, unshipped, untrusted, cutNumber, null);
   }
 
   /** Ends a backup of a stopped region's disks, whose groups may be of different ages. */
   BackupManifest finishStopped(
-      String cluster, Instant startedAt, StoredRegion stored, boolean ofStandby) {
+      String cluster, Instant startedAt, StoredRegion stored, DiskContents disks) {
     List<Integer> regions = List.of(stored.region().id());
-    List<Integer> unshipped = ofStandby ? List.of() : regions;
-    return finish(cluster, startedAt, stored.topology(), regions, unshipped, regions, true, 0);
+    List<Integer> unshipped = disks.standby() != null ? List.of() : regions;
+    return finish(cluster, startedAt, stored.topology(), regions, unshipped, regions, 0, disks);
   }
 
   private BackupManifest finish(
@@ -84,8 +85,9 @@ public final class BackupWriter {
       List<Integer> regions,
       List<Integer> unshipped,
       List<Integer> untrusted,
-      boolean stopped,
-      long cutNumber) {
+      long cutNumber,
+      @Nullable DiskContents disks) {
+    boolean stopped = disks != null;
     BackupManifest manifest =
         new BackupManifest(
             Formats.BACKUP.newest(),
@@ -101,7 +103,8 @@ public final class BackupWriter {
             unshipped,
             untrusted,
             !stopped,
-            cutNumber);
+            cutNumber,
+            disks);
     folder.finish(manifest);
     return manifest;
   }

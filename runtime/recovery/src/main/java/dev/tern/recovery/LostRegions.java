@@ -15,10 +15,14 @@ public final class LostRegions {
   /**
    * Fences a region and declares it lost, which cannot be undone. Repeating it finishes what was
    * interrupted, and otherwise changes nothing. A region that can be promoted is refused, since its
-   * standby is later than any backup.
+   * standby is later than any backup, unless a promotion would lose what its disks hold.
    */
   public static CompletableFuture<Topology> declare(
-      RecoveryClient envoy, String name, RegionFence fence, StandbySites sites) {
+      RecoveryClient envoy,
+      String name,
+      RegionFence fence,
+      StandbySites sites,
+      Leftovers leftovers) {
     // A region must not be powered off only to find that the directory cannot record its loss.
     return latest(envoy)
         .thenCompose(
@@ -41,7 +45,7 @@ public final class LostRegions {
                           throw answers(region);
                         }
                         requireOtherActive(topology, region);
-                        return Promotion.isPossible(envoy, sites, topology, region);
+                        return Promotion.isPossible(envoy, sites, leftovers, topology, region);
                       })
                   .thenCompose(
                       possible -> {
@@ -56,7 +60,7 @@ public final class LostRegions {
   /** The same, where every standby is known to be destroyed. */
   public static CompletableFuture<Topology> declare(
       RecoveryClient envoy, String name, RegionFence fence) {
-    return declare(envoy, name, fence, StandbySites.DESTROYED);
+    return declare(envoy, name, fence, StandbySites.DESTROYED, Leftovers.NONE);
   }
 
   private static CompletableFuture<Topology> fenceAndLose(

@@ -35,13 +35,18 @@ public final class Promotion {
     NONE,
     /** What the region has confirmed since it fell silent. */
     IF_SILENT,
-    /** Also what it confirmed last, if other regions still hear it. */
+    /**
+     * Also what it confirmed last, if other regions still hear it, and what its disks cannot give
+     * the standby.
+     */
     EVEN_IF_ALIVE
   }
 
   private final RecoveryClient envoy;
   private final @Nullable RegionFence fence;
   private final StandbySites sites;
+  private final Leftovers leftovers;
+  private final Consent consent;
   private final int id;
 
   /** Of the site that is being replaced. */
@@ -51,7 +56,11 @@ public final class Promotion {
       RecoveryClient envoy,
       @Nullable RegionFence fence,
       StandbySites sites,
+      Leftovers leftovers,
+      Consent consent,
       Topology.Region region) {
+    this.leftovers = leftovers;
+    this.consent = consent;
     this.envoy = envoy;
     this.fence = fence;
     this.sites = sites;
@@ -62,7 +71,7 @@ public final class Promotion {
   /** As the other, for a region that must not be one that still answers. */
   public static CompletableFuture<Topology> run(
       RecoveryClient envoy, String name, @Nullable RegionFence fence, StandbySites sites) {
-    return run(envoy, name, fence, sites, Consent.IF_SILENT);
+    return run(envoy, name, fence, sites, Consent.IF_SILENT, Leftovers.NONE);
   }
 
   /**
@@ -77,14 +86,17 @@ public final class Promotion {
       String name,
       @Nullable RegionFence fence,
       StandbySites sites,
-      Consent consent) {
+      Consent consent,
+      Leftovers leftovers) {
     return toMove(envoy, name)
         .thenCompose(
             moving -> {
               List<Promotion> all =
-                  moving.stream().map(it -> new Promotion(envoy, fence, sites, it)).toList();
+                  moving.stream()
+                      .map(it -> new Promotion(envoy, fence, sites, leftovers, consent, it))
+                      .toList();
               List<Integer> ids = moving.stream().map(Topology.Region::id).toList();
-              return ShardSweep.together(all, it -> it.check(ids, consent))
+              return ShardSweep.together(all, it -> it.check(ids))
                   .thenCompose(_ -> replaceSites(envoy, all))
                   .thenCompose(
                       _ ->
@@ -97,19 +109,26 @@ public final class Promotion {
 
   /**
    * Whether the region's standby and spare are whole, and answer before a promotion would give up
-   * on them. It changes nothing.
+   * on them, and whether it would keep all that the disks hold. It changes nothing.
    */
   static CompletableFuture<Boolean> isPossible(
-      RecoveryClient envoy, StandbySites sites, Topology topology, Topology.Region region) {
+      RecoveryClient envoy,
+      StandbySites sites,
+      Leftovers leftovers,
+      Topology topology,
+      Topology.Region region) {
     if (!isReady(region.standby()) || !hasHolder(topology, region)) {
       return completedFuture(false);
     }
-    Promotion rehearsal = new Promotion(envoy, null, sites, region);
+    Promotion rehearsal = new Promotion(envoy, null, sites, leftovers, Consent.NONE, region);
     return RetryPolicy.retry(
             envoy,
             "reach the standby",
-            () -> rehearsal.attempt(topology, StandbyTakeover::rehearse))
-        .thenApply(_ -> true)
+            () ->
+                rehearsal
+                    .attempt(topology, StandbyTakeover::rehearse)
+                    .thenCompose(_ -> leftovers.shortfalls(sites, topology, region)))
+        .thenApply(List::isEmpty)
         .exceptionallyCompose(
             failure ->
                 failure.getCause() instanceof RecoveryFailed
@@ -180,14 +199,42 @@ public final class Promotion {
     return true;
   }
 
-  private CompletableFuture<Void> check(List<Integer> moving, Consent consent) {
+  private CompletableFuture<Void> check(List<Integer> moving) {
     return unlessReplaced(this::requireReady)
         .thenCompose(_ -> takeover("reach the standby", StandbyTakeover::rehearse))
         .thenCompose(
             _ ->
                 RetryPolicy.retry(
                     envoy, "reach the standby", () -> unlessReplaced(this::requireHosts)))
-        .thenCompose(_ -> unlessReplaced(it -> requireSilent(it, moving, consent)));
+        .thenCompose(_ -> withDisks("compare the standby with the disks", this::accountForDisks))
+        .thenCompose(_ -> unlessReplaced(it -> requireSilent(it, moving)));
+  }
+
+  private CompletableFuture<Void> accountForDisks(Topology topology) {
+    Topology.Region region = own(topology);
+    return leftovers.shortfalls(sites, topology, region).thenAccept(it -> requireKept(region, it));
+  }
+
+  private CompletableFuture<Void> shipDisks(Topology topology) {
+    Topology.Region region = own(topology);
+    return leftovers.ship(
+        sites,
+        topology,
+        region,
+        shortfalls -> {
+          requireKept(region, shortfalls);
+          if (!shortfalls.isEmpty()) {
+            leftovers
+                .progress()
+                .accept(Leftovers.describe(region, shortfalls) + " They are given up.");
+          }
+        });
+  }
+
+  private void requireKept(Topology.Region region, List<Integer> shortfalls) {
+    if (!shortfalls.isEmpty() && consent != Consent.EVEN_IF_ALIVE) {
+      throw Leftovers.refusal(region, shortfalls);
+    }
   }
 
   /** All are given up by one change of the topology, so that none is left on the old machines. */
@@ -212,9 +259,17 @@ public final class Promotion {
   }
 
   private CompletableFuture<Topology> finish() {
-    return takeover("have the standby take over", StandbyTakeover::run)
+    return withDisks("give the standby what the disks hold", this::shipDisks)
+        .thenCompose(_ -> takeover("have the standby take over", StandbyTakeover::run))
         .thenCompose(_ -> unlessReplaced(this::stopOldSite))
         .thenCompose(_ -> envoy.amend(this::promoted));
+  }
+
+  private CompletableFuture<Void> withDisks(
+      String what, Function<Topology, CompletableFuture<Void>> step) {
+    return leftovers.logs().containsKey(id)
+        ? RetryPolicy.retry(envoy, what, () -> unlessReplaced(step))
+        : completedFuture(null);
   }
 
   private CompletableFuture<Void> requireHosts(Topology topology) {
@@ -234,8 +289,7 @@ public final class Promotion {
         });
   }
 
-  private CompletableFuture<Void> requireSilent(
-      Topology topology, List<Integer> moving, Consent consent) {
+  private CompletableFuture<Void> requireSilent(Topology topology, List<Integer> moving) {
     Topology.Region region = own(topology);
     List<Topology.Region> together = topology.runningOn(topology.siteOf(region).name());
     Function<List<Topology.Region>, CompletableFuture<Void>> judge =

@@ -8,6 +8,7 @@ import dev.tern.core.schema.SchemaHistory;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -58,6 +59,13 @@ public final class Restore {
       return new Source(folder, folder.verify(), 0);
     }
 
+    /** Only for a backup of stopped disks. */
+    DiskContents disks() {
+      return manifest.disks() instanceof DiskContents it
+          ? it
+          : DiskContents.inferredFrom(folder, manifest);
+    }
+
     boolean any(Predicate<ShardBackup> test) {
       return IntStream.range(0, Limits.SHARDS)
           .anyMatch(shard -> folder.read(manifest, shard).stream().anyMatch(test));
@@ -78,7 +86,8 @@ public final class Restore {
   private final String heir;
   private final Set<String> givenUp;
   private final Erasures erasures = new Erasures();
-  private @Nullable Function<String, RegionFence> fenceOf;
+  private final Set<RestoreAccount.Waiver> waived = new HashSet<>();
+  private @Nullable Function<String, ClusterFence> fenceOf;
   private @Nullable BiFunction<BackupFolder, Long, ErasureList> listOf;
   private boolean acceptsLoss;
   private boolean ignoresDates;
@@ -121,6 +130,12 @@ public final class Restore {
     return this;
   }
 
+  /** An operator's word that some of a lost region's last copies are given up. */
+  public Restore without(RestoreAccount.Waiver waiver) {
+    waived.add(waiver);
+    return this;
+  }
+
   /**
    * Leaves out the actors in the list of each backup's family.
    *
@@ -151,7 +166,7 @@ public final class Restore {
   }
 
   /** Has a restore into a new cluster first power off the old one, by the fence for its name. */
-  public Restore fencingBy(Function<String, RegionFence> fenceOfCluster) {
+  public Restore fencingBy(Function<String, ClusterFence> fenceOfCluster) {
     fenceOf = fenceOfCluster;
     return this;
   }
@@ -213,7 +228,9 @@ public final class Restore {
     if (taker.standing() != Topology.Standing.ACTIVE) {
       throw new RecoveryFailed(heir + " is leaving. Name another heir.");
     }
-    Optional<Source> whole = new BackupSelection(joined, given).wholeCut();
+    BackupSelection backups = new BackupSelection(joined, given);
+    RestoreAccount.require(joined, backups, waived);
+    Optional<Source> whole = backups.wholeCut();
     Optional<Source> exact =
         whole.filter(it -> CutRestore.missing(topology, it.manifest()).isEmpty());
     long loaded = topology.awaitsBackup() ? topology.ancestry().backup() : 0;
@@ -310,21 +327,10 @@ public final class Restore {
   }
 
   private CompletableFuture<Void> fenceFormerCluster(Topology topology) {
-    CompletableFuture<Void> off = CompletableFuture.allOf();
-    if (!(fenceOf instanceof Function<String, RegionFence> fences
-        && ofFormerClusters(topology).findFirst().orElse(null) instanceof BackupManifest latest)) {
-      return off;
+    List<BackupManifest> former = ofFormerClusters(topology).toList();
+    if (former.isEmpty() || !(fenceOf instanceof Function<String, ClusterFence> fences)) {
+      return CompletableFuture.allOf();
     }
-    RegionFence fence = fences.apply(latest.cluster());
-    Topology then = latest.topology();
-    for (String machines :
-        then.regions().stream()
-            .filter(it -> !it.standing().gone())
-            .map(it -> then.siteOf(it).name())
-            .distinct()
-            .toList()) {
-      off = off.thenCompose(_ -> fence.powerOff(machines));
-    }
-    return off.thenRunAsync(() -> {}, envoy.loop()::execute);
+    return new FormerCluster(former).powerOff(fences).thenRunAsync(() -> {}, envoy.loop()::execute);
   }
 }

@@ -102,7 +102,8 @@ final class BackupOrderTest {
             was.unshipped(),
             was.untrusted(),
             was.cut(),
-            was.cutNumber()));
+            was.cutNumber(),
+            was.disks()));
     return backup;
   }
 }

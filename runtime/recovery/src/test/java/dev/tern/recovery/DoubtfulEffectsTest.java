@@ -339,7 +339,8 @@ final class DoubtfulEffectsTest {
             List.of(),
             List.of(),
             false,
-            0));
+            0,
+            null));
     return folder;
   }
 

@@ -64,7 +64,7 @@ final class FencingTest {
   void aClusterThatIsFencedForItsRestoreIsOffUntilSomebodyStartsItAgain() {
     drill.confirm("west", append(1));
     Drill next = new Drill(2, "tern-2", 3, "west");
-    next.choices = it -> it.fencingBy(_ -> drill::powerOff);
+    next.choices = it -> it.fencingBy(_ -> new FenceByRegions(drill::powerOff, List::of));
     next.restore("west", drill.backUp(folder));
     assertThat(next.confirm("west", append(2))).containsExactly(1L, 2L);
 

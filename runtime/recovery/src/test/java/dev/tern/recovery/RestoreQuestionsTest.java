@@ -72,10 +72,13 @@ final class RestoreQuestionsTest {
         it ->
             it.fencingBy(
                 cluster ->
-                    region -> {
-                      poweredOff.add(cluster + " " + region);
-                      return CompletableFuture.allOf();
-                    });
+                    new FenceByRegions(
+                        region -> {
+                          poweredOff.add(cluster + " " + region);
+                          return CompletableFuture.allOf();
+                        },
+                        List::of));
+
     return next;
   }
 }

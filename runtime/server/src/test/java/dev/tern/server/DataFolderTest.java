@@ -29,7 +29,7 @@ class DataFolderTest {
     Files.createFile(path.resolve("format@" + (Formats.DISK.newest() - 1)));
 
     try (StoppedNodes nodes = new StoppedNodes()) {
-      nodes.add(config("c", "n"), null, _ -> {});
+      nodes.add(config("c", "n"));
     }
 
     assertThat(path.resolve("format@" + Formats.DISK.newest())).doesNotExist();

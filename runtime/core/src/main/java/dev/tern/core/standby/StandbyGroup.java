@@ -70,6 +70,7 @@ public record StandbyGroup(Rows rows) {
           case StandbyRequest.Ask _, StandbyRequest.ReadTail _ -> was;
           case StandbyRequest.Ship it -> ship(was, it);
           case StandbyRequest.Keep it -> keep(was, it);
+          case StandbyRequest.AddLeftover it -> addLeftover(was, it);
           case StandbyRequest.Seal _ -> was.as(was.role(), true, was.term());
           case StandbyRequest.AddTail it -> promoting ? append(was, it.span(), null) : was;
           case StandbyRequest.TakeOver it -> promoting ? takeOver(was, it.ends()) : was;
@@ -175,6 +176,15 @@ public record StandbyGroup(Rows rows) {
       next = next.at(base > end ? keep.base() : next.through(), base);
     }
     return append(next, keep.span(), null);
+  }
+
+  private StandbyHeader addLeftover(StandbyHeader was, StandbyRequest.AddLeftover left) {
+    if (was.sealed()
+        || was.role() != Role.STANDBY
+        || left.span().after() != was.through().position()) {
+      return was;
+    }
+    return append(was, left.span(), null).as(Role.STANDBY, left.seals(), was.term());
   }
 
   /** Takes a span that leaves no gap. What is {@code stored} with all its needs is never held. */

@@ -25,6 +25,14 @@ public sealed interface StandbyRequest {
    */
   record Keep(long term, LogPoint base, LogSpan span) implements StandbyRequest {}
 
+  /**
+   * Entries from a stopped disk, which the standby takes only if they follow its very last one.
+   *
+   * @param seals whether it then takes no more, so that no leader can go on from a tail that it
+   *     does not have
+   */
+  record AddLeftover(LogSpan span, boolean seals) implements StandbyRequest {}
+
   /** Ends shipping for good. Only a promotion's requests are taken after it. */
   record Seal() implements StandbyRequest {}
 
@@ -60,6 +68,7 @@ public sealed interface StandbyRequest {
       case 4 -> new ReadTail(in.readVarLong());
       case 5 -> new AddTail(LogSpan.read(in));
       case 6 -> new TakeOver(LogVector.read(in));
+      case 7 -> new AddLeftover(LogSpan.read(in), in.readBoolean());
       default -> throw new Malformed("unknown kind of request to a standby");
     };
   }
@@ -83,6 +92,7 @@ public sealed interface StandbyRequest {
       case ReadTail it -> out.writeByte(4).writeVarLong(it.after());
       case AddTail it -> it.span().write(out.writeByte(5));
       case TakeOver it -> it.ends().write(out.writeByte(6));
+      case AddLeftover it -> it.span().write(out.writeByte(7)).writeBoolean(it.seals());
     };
   }
 }

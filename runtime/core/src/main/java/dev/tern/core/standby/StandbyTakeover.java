@@ -3,7 +3,6 @@ package dev.tern.core.standby;
 import dev.tern.core.directory.Standby;
 import dev.tern.core.port.Result;
 import dev.tern.core.standby.StandbyHeader.Role;
-import dev.tern.core.store.LogLineage;
 import dev.tern.core.store.LogVector;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -111,12 +110,18 @@ public final class StandbyTakeover {
     return spare.term() == plan.term() ? spare : StandbyHeader.EMPTY;
   }
 
+  /** Whether a promotion gives the standby what the spare holds beyond it. */
+  public static boolean goesOnFrom(LogPoint spare, LogPoint standby) {
+    // A group that went back while its standby was away has fed the spare another history.
+    return spare.position() > standby.position()
+        && !spare.history().lacks(standby.position(), standby.history());
+  }
+
   private void addTail(int group, StandbyHeader standby, LogPoint spareEnd, Runnable next) {
     long end = standby.through().position();
-    LogLineage history = standby.through().history();
-    // A group that went back while its standby was away has fed the spare another history.
-    if (end >= spareEnd.position() || spareEnd.history().lacks(end, history)) {
-      ends = ends.raised(group, end, history);
+    if (!goesOnFrom(spareEnd, standby.through())) {
+
+      ends = ends.raised(group, end, standby.through().history());
       next.run();
       return;
     }

@@ -3,12 +3,30 @@ package dev.tern.core.store;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What is left of the store of a region whose nodes are stopped. It may be from any earlier moment,
  * so nothing but a backup may be made of it.
  */
 public interface StoppedStore extends AutoCloseable {
+  /** How much of a shard the disks hold. */
+  enum Holding {
+    /** Nothing on these disks shows that it went further. */
+    HELD,
+    /** It went further: in a log that is damaged, or in a group that it had moved to. */
+    CUT_SHORT,
+    MISSING
+  }
+
+  /**
+   * Which of a region's standbys a store is.
+   *
+   * @param since the revision of the region's plan in which its holder was chosen
+   * @param term the earliest under which any of its groups was last shipped to
+   */
+  record StandbyCopy(long since, long term) {}
+
   /** All that a shard holds, as of one instant. It blocks. */
   List<Store.Entry> entries(int shard);
 
@@ -20,9 +38,13 @@ public interface StoppedStore extends AutoCloseable {
     return List.of();
   }
 
-  /** Whether this is the region's standby, and not what its own nodes held. */
-  default boolean isStandby() {
-    return false;
+  default Holding holding(int shard) {
+    return Holding.HELD;
+  }
+
+  /** Null if this is what the region's own nodes held. */
+  default @Nullable StandbyCopy standby() {
+    return null;
   }
 
   @Override

@@ -2,9 +2,9 @@ package dev.tern.testkit.world;
 
 import dev.tern.core.directory.Standby;
 import dev.tern.core.port.Result;
+import dev.tern.core.standby.LeftoverLog;
 import dev.tern.core.standby.LogPoint;
 import dev.tern.core.standby.LogSpan;
-import dev.tern.core.standby.LogSpans;
 import dev.tern.core.standby.ShippedEntry;
 import dev.tern.core.standby.ShippedLog;
 import dev.tern.core.standby.Shipper;
@@ -62,8 +62,12 @@ public final class SimGroupLog {
   }
 
   /** As a disk that outlives its region shows it. */
-  public LogSpans asStopped() {
-    return new View(Objects.requireNonNull(leader).link());
+  public LeftoverLog asStopped() {
+    return new SimLeftoverLog(
+        new View(Objects.requireNonNull(leader).link()),
+        first,
+        clock.history(),
+        entries.stream().map(Stamped::stamp).toList());
   }
 
   /** Another replica leads, which has to ask the holders where to go on. */

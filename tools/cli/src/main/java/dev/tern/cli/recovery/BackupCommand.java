@@ -8,9 +8,11 @@ import dev.tern.recovery.Backup;
 import dev.tern.recovery.BackupFolder;
 import dev.tern.recovery.BackupManifest;
 import dev.tern.recovery.BackupSeries;
+import dev.tern.recovery.DiskContents;
 import dev.tern.recovery.RecoveryFailed;
 import dev.tern.recovery.StoppedBackup;
 import dev.tern.server.StoppedNodes;
+import dev.tern.server.config.BadConfig;
 import dev.tern.server.config.ConfigFile;
 import dev.tern.server.config.NodeConfig;
 import dev.tern.server.config.SecurityConfig;
@@ -23,6 +25,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +45,7 @@ import picocli.CommandLine.Spec;
 public final class BackupCommand implements Callable<Integer> {
   /**
    * The exit code when a backup of all was written, but a region was away or could not vouch for
-   * its disks.
+   * its disks, or when stopped disks lack shards.
    */
   private static final int PARTIAL = 3;
 
@@ -84,7 +87,8 @@ public final class BackupCommand implements Callable<Integer> {
     @Option(
         names = "--since",
         paramLabel = "BACKUP",
-        description = "Store only what has changed since this one, on the same file system.")
+        description =
+            "Store only what has changed since this one, on the same file system. With --stopped, it also says which region the disks are of, if they do not.")
     @Nullable Path since;
 
     @Option(
@@ -171,6 +175,12 @@ public final class BackupCommand implements Callable<Integer> {
           "The backup is sound. It holds the %d actors that were left of %s in cluster %s, and may lack confirmed updates. Restore it together with the last backup of the running cluster.%n",
           manifest.actors(), manifest.regionNames(), manifest.cluster());
       adviseNewCluster(manifest, out);
+      if (manifest.disks() instanceof DiskContents disks && !disks.gaps().isEmpty()) {
+        out.printf(
+            "It is partial: no group on these nodes holds %d of the shards, and %d more had gone further. If other nodes have replicas, stop them, and take it again with a --stopped for each.%n",
+            disks.missing().size(), disks.cutShort().size());
+        return task.taking == null ? 0 : PARTIAL;
+      }
       return 0;
     }
     List<String> omitted = manifest.omitted();
@@ -249,10 +259,25 @@ public final class BackupCommand implements Callable<Integer> {
     List<NodeConfig> configs = taking.source.stopped.stream().map(ConfigFile::read).toList();
     Path beside = requireNonNull(taking.to.toAbsolutePath().getParent());
     try (StoppedNodes nodes = new StoppedNodes()) {
-      configs.forEach(config -> nodes.add(config, taking.guest, out::println));
-      try (StoppedStore store = nodes.open(beside, out::println)) {
-        return StoppedBackup.take(store, configs.getFirst().cluster(), Instant.now(), folder);
+      configs.forEach(nodes::add);
+      if (!(nodes.find(taking.guest, out::println) instanceof StoppedNodes.Found found)) {
+        throw new BadConfig("none of these nodes has its disk; name another, or restore a backup");
       }
+      String cluster = configs.getFirst().cluster();
+      try (StoppedStore store = found.open(beside, out::println)) {
+        // A standby bears the number of the site that it would become.
+        int siteTerm = found.siteTerm() - (store.standby() == null ? 0 : 1);
+        return StoppedBackup.take(
+            store,
+            cluster,
+            Instant.now(),
+            folder,
+            () ->
+                Optional.ofNullable(taking.since)
+                    .map(it -> new BackupFolder(it).describe())
+                    .map(it -> StoppedBackup.regionIn(it, cluster, found.region(), siteTerm)));
+      }
+
     } catch (IOException | UncheckedIOException e) {
       throw new RecoveryFailed("Cannot read what is left of the region: " + e.getMessage(), e);
     }

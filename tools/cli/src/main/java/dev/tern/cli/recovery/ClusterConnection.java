@@ -7,6 +7,7 @@ import dev.tern.core.schema.Catalog;
 import dev.tern.local.LocalCluster;
 import dev.tern.local.LocalNode;
 import dev.tern.local.NodeState;
+import dev.tern.recovery.ClusterFence;
 import dev.tern.recovery.RecoveryClient;
 import dev.tern.recovery.RecoveryFailed;
 import dev.tern.recovery.RegionFence;
@@ -66,11 +67,8 @@ final class ClusterConnection {
   }
 
   /** This cluster's fence, for the machines of another. */
-  RegionFence fenceOf(String cluster) {
-    return region ->
-        CompletableFuture.supplyAsync(
-                () -> ConfigFile.read(configFile("")), Thread::startVirtualThread)
-            .thenCompose(node -> new CommandFence(cluster, node.fence()).powerOff(region));
+  ClusterFence fenceOf(String cluster) {
+    return new CommandFence(cluster, node().fence());
   }
 
   /** A local cluster must know, or it would start the region's nodes again. */

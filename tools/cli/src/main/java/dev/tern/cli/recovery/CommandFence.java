@@ -3,27 +3,41 @@ package dev.tern.cli.recovery;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.tern.core.port.Address;
+import dev.tern.recovery.ClusterFence;
 import dev.tern.recovery.RecoveryFailed;
-import dev.tern.recovery.RegionFence;
 import dev.tern.server.config.FenceConfig;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** Fences by the operator's own programs. No shell reads the names that they are given. */
-public record CommandFence(String cluster, FenceConfig config) implements RegionFence {
+public record CommandFence(String cluster, FenceConfig config) implements ClusterFence {
   @Override
   public CompletableFuture<Void> powerOff(String region) {
+    return powerOff(region, List.of(cluster, region));
+  }
+
+  @Override
+  public CompletableFuture<Void> powerOffAll() {
+    return powerOff("The cluster " + cluster, List.of(cluster));
+  }
+
+  private CompletableFuture<Void> powerOff(String fenced, List<String> names) {
     CompletableFuture<Void> off = new CompletableFuture<>();
     return off.completeAsync(
         () -> {
           if (!(config.command() instanceof Path program)) {
             throw notFenced(
-                region,
+                fenced,
                 "the configuration has no fence.command, which names a program that powers the region's machines off, as does deploy/fence/ec2.sh");
           }
-          run(region, "fence.command", List.of(program.toString(), cluster, region), off);
+          run(
+              fenced,
+              "fence.command",
+              Stream.concat(Stream.of(program.toString()), names.stream()).toList(),
+              off);
           return null;
         },
         Thread::startVirtualThread);

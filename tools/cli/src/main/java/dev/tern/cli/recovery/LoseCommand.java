@@ -1,7 +1,11 @@
 package dev.tern.cli.recovery;
 
 import dev.tern.core.directory.Topology;
+import dev.tern.recovery.Leftovers;
 import dev.tern.recovery.LostRegions;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -29,18 +33,33 @@ public final class LoseCommand implements Runnable {
       names = "--accept-data-loss",
       required = true,
       description =
-          "All that the region confirmed after its last backup is given up, even if its disks turn up.")
+          "All that the region confirmed after its last backup is given up, but for what the restore is given of its disks and its standby.")
   boolean accepted;
+
+  @Option(
+      names = "--stopped",
+      paramLabel = "FILE",
+      description =
+          "As for 'tern promote', when that has refused since it cannot keep what this disk holds. The region is then lost though it has a standby, so that a restore can. May be repeated.")
+  List<Path> stopped = new ArrayList<>();
 
   @Spec CommandSpec command;
 
   @Override
   public void run() {
     Topology after =
-        entrance.runFencing(
-            region,
-            (loop, envoy, fence) ->
-                LostRegions.declare(envoy, region, fence, new GuestSites(loop, null)));
+        StoppedDisks.with(
+            stopped,
+            () ->
+                entrance.runFencing(region, (_, envoy, _) -> Leftovers.regionToLose(envoy, region)),
+            command.commandLine().getOut()::println,
+            left ->
+                entrance.runFencing(
+                    region,
+                    (loop, envoy, fence) ->
+                        LostRegions.declare(
+                            envoy, region, fence, new GuestSites(loop, null), left)));
+
     entrance.noteLost(after);
     command
         .commandLine()

@@ -6,14 +6,7 @@ import dev.tern.local.LocalCluster;
 import dev.tern.local.LocalPromotions;
 import dev.tern.recovery.Leftovers;
 import dev.tern.recovery.Promotion;
-import dev.tern.recovery.RecoveryFailed;
-import dev.tern.server.StoppedNodes;
-import dev.tern.server.config.BadConfig;
-import dev.tern.server.config.ConfigFile;
-import dev.tern.store.raft.node.StoppedLogs;
-import java.io.IOException;
 import java.io.PrintWriter;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -53,58 +46,18 @@ public final class PromoteCommand implements Runnable {
 
   @Option(
       names = "--accept-data-loss",
-      description = "The same, even if other regions still hear it, as in a drill.")
+      description =
+          "The same, even if other regions still hear it, as in a drill. Also give up what the standby cannot take from the disks of --stopped.")
   boolean evenIfAlive;
 
   @Option(
       names = "--stopped",
       paramLabel = "FILE",
       description =
-          "The configuration of a stopped node whose disk is left: of the region, or of the one onto whose machines it was promoted. The standby of each region on that disk first takes what it lacks. May be repeated.")
+          "The configuration of a stopped node whose disk is left: of the region, or of the one onto whose machines it was promoted. The standby of each region on that disk first takes what it lacks, and the command refuses if it cannot. May be repeated.")
   List<Path> stopped = new ArrayList<>();
 
   @Spec CommandSpec command;
-
-  private void shipLeftovers() {
-    List<Topology.Region> moving =
-        entrance.runFencing(region, (_, envoy, _) -> Leftovers.regionsOf(envoy, region));
-    List<String> missing = new ArrayList<>();
-    for (Topology.Region each : moving) {
-      if (!shipLeftovers(each)) {
-        missing.add(each.name());
-      }
-    }
-    if (!missing.isEmpty() && missing.size() == moving.size()) {
-      throw new BadConfig(
-          "none of these nodes has a disk of %s; name another"
-              .formatted(String.join(" or ", missing)));
-    }
-    missing.forEach(it -> out().printf("None of those disks holds %s.%n", it));
-  }
-
-  /** Returns whether any of the disks holds the region. */
-  private boolean shipLeftovers(Topology.Region of) {
-    try (StoppedNodes nodes = new StoppedNodes()) {
-      stopped.forEach(
-          file -> nodes.add(ConfigFile.read(file), StoppedNodes.guestOf(of), out()::println));
-      try (StoppedLogs logs =
-          nodes.openLogs(of.name(), Path.of(System.getProperty("java.io.tmpdir")))) {
-        if (logs == null) {
-          return false;
-        }
-        long entries =
-            entrance.runFencing(
-                region,
-                (loop, envoy, _) ->
-                    new Leftovers(logs::of).ship(envoy, of.name(), new GuestSites(loop, null)));
-        out().printf("The standby of %s took %d entries from those disks.%n", of.name(), entries);
-        return true;
-      }
-    } catch (IOException | UncheckedIOException e) {
-      throw new RecoveryFailed(
-          "Cannot read what is left of %s: %s".formatted(of.name(), e.getMessage()), e);
-    }
-  }
 
   private PrintWriter out() {
     return command.commandLine().getOut();
@@ -119,17 +72,25 @@ public final class PromoteCommand implements Runnable {
 
   @Override
   public void run() {
-    if (!stopped.isEmpty()) {
-      shipLeftovers();
-    }
     LocalPromotions local =
         entrance.dir == null ? null : LocalCluster.open(entrance.dir).promotions();
     Topology after =
-        entrance.runFencing(
-            region,
-            (loop, envoy, fence) ->
-                Promotion.run(
-                    envoy, region, byLease ? null : fence, new GuestSites(loop, local), consent()));
+        StoppedDisks.with(
+            stopped,
+            () -> entrance.runFencing(region, (_, envoy, _) -> Leftovers.regionsOf(envoy, region)),
+            out()::println,
+            left ->
+                entrance.runFencing(
+                    region,
+                    (loop, envoy, fence) ->
+                        Promotion.run(
+                            envoy,
+                            region,
+                            byLease ? null : fence,
+                            new GuestSites(loop, local),
+                            consent(),
+                            left)));
+
     Standby plan =
         after.regions().stream()
             .filter(it -> it.name().equals(region))

@@ -2,11 +2,9 @@ package dev.tern.cli.recovery;
 
 import dev.tern.local.LocalCluster;
 import dev.tern.recovery.BackupManifest;
+import dev.tern.recovery.ClusterFence;
 import dev.tern.recovery.RecoveryFailed;
-import dev.tern.recovery.RegionFence;
 import dev.tern.recovery.Restore;
-import dev.tern.recovery.Standbys;
-import dev.tern.recovery.UnreadStandbys;
 import dev.tern.server.config.BadConfig;
 import dev.tern.server.config.NodeConfig;
 import dev.tern.server.config.SecurityConfig;
@@ -20,7 +18,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -87,18 +84,11 @@ public final class RestoreCommand implements Runnable {
           "Give up the fields that were dropped since a backup, trades that are over a week old or too many for one actor, tentative updates that cannot be ordered, and in a new cluster the letters that passed between separate backups. Also use the disks of a site that a promotion gave up.")
   boolean acceptsLoss;
 
-  @Option(
-      names = "--without-standby",
-      description =
-          "Go on though a lost region's standby is in no backup, since it is destroyed or was never filled.")
-  boolean withoutStandby;
-
   /** What becomes of the cluster that a new one replaces. */
   static final class OldCluster {
     @Option(
         names = "--fence-old-cluster",
-        description =
-            "In a new cluster, first power off each region of the old one, with fence.command.")
+        description = "In a new cluster, first power off all of the old one, with fence.command.")
     boolean fence;
 
     @Option(
@@ -119,11 +109,6 @@ public final class RestoreCommand implements Runnable {
           "A rehearsal leaves the old cluster running. Leave one of --rehearsal and --fence-old-cluster out.");
     }
     List<Restore.Source> sources = options.verified(origin.backups);
-    if (!withoutStandby) {
-      UnreadStandbys.requireNone(
-          entrance.run((_, envoy) -> Standbys.look(envoy)),
-          sources.stream().map(Restore.Source::manifest).toList());
-    }
     restore(
         entrance,
         sources,
@@ -133,14 +118,14 @@ public final class RestoreCommand implements Runnable {
         command.commandLine().getOut());
   }
 
-  private RegionFence fenceOf(String oldCluster) {
+  private ClusterFence fenceOf(String oldCluster) {
     // A local cluster is a copy on one machine, which no player reaches.
     if (!old.fence && !old.leave && !options.rehearsal && entrance.dir == null) {
       throw new RecoveryFailed(
           "The old cluster, %s, may still run, and each actor would then live twice. Nothing was changed. Power it off by repeating tern restore with --fence-old-cluster. If you have stopped it for good, give --without-fence. If it is to go on, give --rehearsal."
               .formatted(oldCluster));
     }
-    return old.fence ? entrance.fenceOf(oldCluster) : _ -> CompletableFuture.allOf();
+    return old.fence ? entrance.fenceOf(oldCluster) : ClusterFence.NONE;
   }
 
   /** What a new cluster must be founded with, to take the place of the one in these backups. */
@@ -168,7 +153,7 @@ public final class RestoreCommand implements Runnable {
 
   /**
    * Restores into a local cluster, whose first region is the heir. A stopped region's disks need no
-   * other backup beside them.
+   * other backup beside them, and the restore asks about any shard that they lack.
    */
   public static void restore(
       LocalCluster cluster, List<Restore.Source> sources, RestoreOptions options, PrintWriter out) {

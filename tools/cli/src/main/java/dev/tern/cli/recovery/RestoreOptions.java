@@ -2,6 +2,7 @@ package dev.tern.cli.recovery;
 
 import dev.tern.recovery.BackupFolder;
 import dev.tern.recovery.Restore;
+import dev.tern.recovery.RestoreAccount;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,6 +46,18 @@ public final class RestoreOptions {
       description = "Go on though the list of erased actors is lost. Erase them again afterwards.")
   boolean withoutErasures;
 
+  @Option(
+      names = "--without-standby",
+      description =
+          "Go on though the backups lack a lost region's standby, or some of its groups, since those are destroyed or were never filled.")
+  boolean withoutStandby;
+
+  @Option(
+      names = "--without-missing-shards",
+      description =
+          "Go on though stopped disks lack some shards, since no other disk is left. Those go back to an earlier backup, or start afresh.")
+  boolean withoutMissingShards;
+
   public boolean typesUnchanged() {
     return typesUnchanged;
   }
@@ -59,7 +72,10 @@ public final class RestoreOptions {
   }
 
   Restore applyTo(Restore restore) {
-    Restore typed = typesUnchanged ? restore.withTypesUnchanged() : restore;
+    Restore unread = withoutStandby ? restore.without(RestoreAccount.Waiver.STANDBY) : restore;
+    Restore partial =
+        withoutMissingShards ? unread.without(RestoreAccount.Waiver.MISSING_SHARDS) : unread;
+    Restore typed = typesUnchanged ? partial.withTypesUnchanged() : partial;
     Restore ordered = ignoresDates ? typed.ignoringDates() : typed;
     return (rehearsal ? ordered.asRehearsal() : ordered)
         .heeding(erasures::listFor, !withoutErasures);

@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -87,6 +88,33 @@ final class CommandFenceTest {
   }
 
   @Test
+  void aWholeClusterIsFencedByItsNameAlone() throws IOException {
+    powerOffAll(script("power off", "printf '%s|' \"$@\" >\"${0%/*}/seen\""));
+
+    assertThat(folder.resolve("seen")).hasContent("game|");
+  }
+
+  @Test
+  void theExampleThenLooksInEveryPlaceAndForAnyRegion() throws IOException {
+    powerOffAll(example("i-1 i-2", "i-1\n\ni-2", 0));
+    assertThat(folder.resolve("asked"))
+        .content()
+        .containsSubsequence(
+            "describe-regions", "stopped --instance-ids i-1", "stopped --instance-ids i-2")
+        .doesNotContain("tern-region");
+
+    for (int status : List.of(0, 255)) {
+      Path failing = example(status == 0 ? "" : "i-1", "i-1", status);
+      assertThatThrownBy(() -> powerOffAll(failing))
+          .hasMessageContaining("The cluster game is not fenced");
+    }
+  }
+
+  private static void powerOffAll(Path program) {
+    new CommandFence("game", new FenceConfig(program, null, AMPLE)).powerOffAll().join();
+  }
+
+  @Test
   void theExampleAlsoStopsAnInstanceThatStartsWhileItWaits() throws IOException {
     powerOff(example("i-1 i-2", "i-2\ni-1", 0), AMPLE, "oregon");
 
@@ -137,6 +165,7 @@ final class CommandFenceTest {
           *describe-instances*instance-state-name*)
             sed -n "$(grep -c instance-state-name "${0%%/*}/asked")p" "${0%%/*}/running" ;;
           *describe-instances*) echo %s ;;
+          *describe-regions*) echo near-1 far-1 ;;
           *wait*) exit %d ;;
         esac
         """

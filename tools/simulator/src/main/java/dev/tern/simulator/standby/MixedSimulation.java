@@ -7,6 +7,7 @@ import dev.tern.recovery.BackupFolder;
 import dev.tern.recovery.LostRegions;
 import dev.tern.recovery.RecoveryClient;
 import dev.tern.recovery.Restore;
+import dev.tern.recovery.RestoreAccount;
 import dev.tern.recovery.StoppedBackup;
 import dev.tern.simulator.recovery.MemoryBackupFiles;
 import dev.tern.testkit.cluster.RegionShape;
@@ -177,12 +178,23 @@ public final class MixedSimulation {
                 victim.name(),
                 sites.any(machines().stream().filter(it -> it != victim).toList()).name()));
     world.runForMs(world.random().nextLong(500));
+    // With its disks, the region has lost nothing.
+    boolean disksLeft = world.chance(0.5);
+    if (disksLeft) {
+      BackupFolder folder = newFolder();
+      StoppedBackup.take(victim.store().asStopped(), "tern", Instant.EPOCH, folder);
+      backups.add(Restore.Source.verified(folder));
+      world.count("mixed: a lost region's disks were restored");
+    }
     destroy(victim);
     command(
         sites,
         sites.any(machines()),
         envoy -> LostRegions.declare(envoy, victim.name(), sites::powerOff));
-    restore(sites, "tern", UnaryOperator.identity());
+    restore(sites, "tern", it -> it.without(RestoreAccount.Waiver.STANDBY));
+    if (!disksLeft) {
+      audited = backedUp;
+    }
   }
 
   private void restoreIntoANewCluster() {
@@ -198,6 +210,7 @@ public final class MixedSimulation {
     }
     next.awaitServing();
     restore(next, "tern-2", fewer ? Restore::acceptingLoss : UnaryOperator.identity());
+    audited = backedUp;
     world.runForMs(QUIET_MS);
     audit(next);
   }
@@ -219,7 +232,6 @@ public final class MixedSimulation {
                 .apply(new Restore(envoy, cluster, sources, heir.name(), Set.of()))
                 .ignoringDates()
                 .run(this::note));
-    audited = backedUp;
   }
 
   private void note(String line) {

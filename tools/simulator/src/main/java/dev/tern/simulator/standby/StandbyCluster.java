@@ -7,6 +7,7 @@ import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Network;
 import dev.tern.core.schema.Catalog;
+import dev.tern.core.standby.LeftoverLog;
 import dev.tern.core.standby.StandbyLink;
 import dev.tern.recovery.Leftovers;
 import dev.tern.recovery.LostRegions;
@@ -26,11 +27,14 @@ import dev.tern.testkit.world.SimLinks;
 import dev.tern.testkit.world.SimProcess;
 import dev.tern.testkit.world.World;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -129,47 +133,60 @@ final class StandbyCluster {
         beside,
         (envoy, process) ->
             Promotion.run(
-                envoy, region, fence, new Sites(process), Promotion.Consent.EVEN_IF_ALIVE));
+                envoy,
+                region,
+                fence,
+                new Sites(process),
+                Promotion.Consent.EVEN_IF_ALIVE,
+                Leftovers.NONE));
   }
 
   Command promoteWithoutConsent(SimRegion beside, String region, RegionFence fence) {
     return start(
         beside,
         (envoy, process) ->
-            Promotion.run(envoy, region, fence, new Sites(process), Promotion.Consent.NONE));
+            Promotion.run(
+                envoy, region, fence, new Sites(process), Promotion.Consent.NONE, Leftovers.NONE));
   }
 
-  /** Gives the standby of each of these sites, on one region's machines, what is left of groups. */
-  Command shipLeftovers(SimRegion beside, List<SimRegion> doomed, IntPredicate isLeft) {
+  /** Promotes the first of these sites, on one region's machines, with what is left of groups. */
+  Command promoteWithDisks(
+      SimRegion beside,
+      List<SimRegion> doomed,
+      IntPredicate isLeft,
+      @Nullable RegionFence fence,
+      Promotion.Consent consent) {
+    Leftovers left = leftOf(doomed, isLeft);
     return start(
         beside,
-        (envoy, process) -> {
-          Function<Topology.Region, CompletableFuture<Long>> ship =
-              region ->
-                  leftOf(region, doomed, isLeft).ship(envoy, region.name(), new Sites(process));
-          return Leftovers.regionsOf(envoy, doomed.getFirst().name())
-              .thenCompose(
-                  moving ->
-                      CompletableFuture.allOf(
-                          moving.stream().map(ship).toArray(CompletableFuture<?>[]::new)))
-              .thenApply(_ -> topology());
-        });
+        (envoy, process) ->
+            Promotion.run(
+                envoy, doomed.getFirst().name(), fence, new Sites(process), consent, left));
   }
 
-  private static Leftovers leftOf(
-      Topology.Region region, List<SimRegion> doomed, IntPredicate isLeft) {
-    return new Leftovers(
-        group ->
-            doomed.stream()
-                .filter(it -> it.name().equals(region.name()) && isLeft.test(group))
-                .filter(it -> it.store().siteTerm() == region.standby().siteTerm())
-                .map(it -> it.store().logs().get(group).asStopped())
-                .toList());
+  Leftovers leftOf(List<SimRegion> doomed, IntPredicate isLeft) {
+    Map<Integer, IntFunction<List<LeftoverLog>>> logs = new TreeMap<>();
+    for (SimRegion site : doomed) {
+      if (site.store().siteTerm() == planOf(site).siteTerm()) {
+        logs.put(
+            site.entry().orElseThrow().id(),
+            group ->
+                group < site.store().logs().size() && isLeft.test(group)
+                    ? List.of(site.store().logs().get(group).asStopped())
+                    : List.of());
+      }
+    }
+    return new Leftovers(logs, line -> world.trace(() -> "COMMAND " + line));
   }
 
   Command lose(SimRegion beside, String region, RegionFence fence) {
+    return lose(beside, region, fence, Leftovers.NONE);
+  }
+
+  Command lose(SimRegion beside, String region, RegionFence fence, Leftovers left) {
     return start(
-        beside, (envoy, process) -> LostRegions.declare(envoy, region, fence, new Sites(process)));
+        beside,
+        (envoy, process) -> LostRegions.declare(envoy, region, fence, new Sites(process), left));
   }
 
   /** Runs a command to its end, which must be a success. */

@@ -6,6 +6,7 @@ import dev.tern.core.directory.Standby;
 import dev.tern.core.directory.Topology.Standing;
 import dev.tern.core.shard.HostStats;
 import dev.tern.core.shard.StoreKeys;
+import dev.tern.recovery.Promotion;
 import dev.tern.recovery.RegionFence;
 import dev.tern.recovery.Standbys;
 import dev.tern.simulator.standby.StandbyCluster.Command;
@@ -225,13 +226,22 @@ public final class StandbySimulation {
     }
   }
 
-  /** Some groups' disks are left. Their entries race the promotion, which must find a whole cut. */
+  /**
+   * Some groups' disks are left. A promotion with them races the others, and all must find one
+   * whole cut.
+   */
   private void offerLeftovers(SimRegion victim, List<SimRegion> doomed) {
     int left = world.random().nextInt(1, 1 << victim.store().logs().size());
     SimRegion other = sites.any(machines().stream().filter(it -> it != victim).toList());
     world.after(
         world.random().nextLong(6000 * World.MS),
-        () -> sites.shipLeftovers(other, doomed, group -> (left >> group & 1) != 0));
+        () ->
+            sites.promoteWithDisks(
+                other,
+                doomed,
+                group -> (left >> group & 1) != 0,
+                leased ? null : this::powerOffForAWhile,
+                Promotion.Consent.EVEN_IF_ALIVE));
     world.count("standby: disks were left of a destroyed region");
   }
 

@@ -15,9 +15,10 @@ import dev.tern.core.directory.Topology.Standing;
 import dev.tern.recovery.Backup;
 import dev.tern.recovery.BackupFolder;
 import dev.tern.recovery.LostRegions;
+import dev.tern.recovery.Promotion;
 import dev.tern.recovery.RegionFence;
+import dev.tern.recovery.Restore;
 import dev.tern.recovery.Standbys;
-import dev.tern.recovery.UnreadStandbys;
 import dev.tern.simulator.recovery.MemoryBackupFiles;
 import dev.tern.testkit.cluster.RegionShape;
 import dev.tern.testkit.cluster.SimNode;
@@ -32,6 +33,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
@@ -126,7 +128,14 @@ class SitesTest {
     sites.finish(sites.lose(other, "home", this::powerOff));
 
     assertThat(home.is(Standing.LOST)).isTrue();
-    assertThatThrownBy(() -> UnreadStandbys.requireNone(sites.topology(), List.of()))
+    assertThatThrownBy(
+            () ->
+                sites.run(
+                    other,
+                    envoy ->
+                        new Restore(envoy, "tern", List.of(), other.name(), Set.of("home"))
+                            .run(_ -> {})
+                            .thenApply(_ -> sites.topology())))
         .hasMessageContainingAll("home had a standby in abroad", "--without-standby");
   }
 
@@ -278,8 +287,9 @@ class SitesTest {
     home.destroyServers();
     links.remove(cut);
 
-    sites.finish(sites.shipLeftovers(other, List.of(home), _ -> true));
-    promote(other, "home");
+    sites.finish(
+        sites.promoteWithDisks(
+            other, List.of(home), _ -> true, this::powerOff, Promotion.Consent.IF_SILENT));
     sites.awaitServing();
 
     assertThat(tags(other)).containsExactly(1, 2);
@@ -299,8 +309,9 @@ class SitesTest {
     doomed.forEach(SimRegion::destroyServers);
     links.remove(cut);
 
-    sites.finish(sites.shipLeftovers(other, doomed, _ -> true));
-    promote(other, holder.name());
+    sites.finish(
+        sites.promoteWithDisks(
+            other, doomed, _ -> true, this::powerOff, Promotion.Consent.IF_SILENT));
     sites.awaitServing();
 
     assertThat(tags(other)).containsExactly(1, 2);

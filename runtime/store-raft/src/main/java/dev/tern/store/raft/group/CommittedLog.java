@@ -10,8 +10,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The committed entries that a leader's log still holds, in one term, or a stopped replica's. Any
- * thread may use it.
+ * The committed entries that a leader's log still holds, in one term, or all of a stopped
+ * replica's. Any thread may use it.
  */
 public final class CommittedLog {
   /** An entry. One that only names the members has an empty body. */

@@ -29,6 +29,7 @@ public final class StoppedReplica implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(StoppedReplica.class);
 
   private final Path copy;
+  private final Address self;
   private final ReplicaStorage disk;
   private final ReplicatedStateMachine.Opener opener;
 
@@ -48,6 +49,7 @@ public final class StoppedReplica implements AutoCloseable {
       ReplicatedStateMachine.Opener opener)
       throws IOException {
     this.copy = copy;
+    this.self = self;
     this.opener = opener;
     copyTree(replica, copy);
     GroupSettings settings = GroupSettings.joining("stopped", copy, List.of(self));
@@ -206,14 +208,46 @@ public final class StoppedReplica implements AutoCloseable {
     return !end().reaches(disk.damage.lost());
   }
 
+  /** Whether damage has taken entries from it that none of these others reaches. */
+  public boolean wentBeyond(List<StoppedReplica> others) {
+    return isCutShort() && others.stream().noneMatch(it -> it.end().reaches(disk.damage.lost()));
+  }
+
   /** The last entry that it can apply, or {@code NONE}. */
   public LogPosition end() {
     return disk.end().max(tablesAt);
   }
 
-  /** Those of its entries that it knows to be committed. */
-  public CommittedLog committedLog() {
-    return new CommittedLog(disk.log, disk.log.positionAt(disk.committedIndex()));
+  /** All its entries, whether or not they were committed. */
+  public CommittedLog log() {
+    return new CommittedLog(disk.log, disk.log.last());
+  }
+
+  /** The last index up to which it knows its entries to be committed. */
+  public long committedIndex() {
+    LogPosition end = end();
+    // A mark may lie beyond the end of a log that is slow or damaged.
+    return Stream.of(disk.everApplied(), disk.log.notedCommitted(), tablesAt)
+        .map(it -> it.term() == end.term() && it.index() > end.index() ? end : it)
+        .filter(it -> it.equals(end) || disk.log.holds(it))
+        .mapToLong(LogPosition::index)
+        .max()
+        .orElse(0);
+  }
+
+  /**
+   * Whether this, the furthest of these replicas, must have every entry that the group committed.
+   * They must be most of its members. One that has lost entries does not count, and nor does one
+   * that never saw this log's last term, since it may be an old copy.
+   */
+  public boolean isFurthestOfMost(List<StoppedReplica> replicas) {
+    List<Address> sound =
+        replicas.stream()
+            .filter(it -> !it.isCutShort() && !CatchUpMarker.isIn(it.copy))
+            .filter(it -> it.disk.term() >= end().term())
+            .map(it -> it.self)
+            .toList();
+    return disk.roster().hasMajority(sound::contains);
   }
 
   /** Brings the machine to the {@link #end}, and returns it. */

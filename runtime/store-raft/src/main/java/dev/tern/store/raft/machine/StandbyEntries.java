@@ -3,7 +3,6 @@ package dev.tern.store.raft.machine;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
-import dev.tern.core.standby.LogPoint;
 import dev.tern.core.standby.LogSpan;
 import dev.tern.core.standby.ShippedEntry;
 import dev.tern.core.standby.StandbyHeader;
@@ -14,7 +13,6 @@ import dev.tern.core.store.Store;
 import dev.tern.store.raft.machine.RegionRequests.Kind;
 import dev.tern.store.raft.table.Tables;
 import java.io.IOException;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The entries that a guest store logs, and the form in which they carry those of its region. */
@@ -70,6 +68,7 @@ public final class StandbyEntries {
       case StandbyRequest.Ship it -> validate(it.span(), rules);
       case StandbyRequest.Keep it -> validate(it.span(), rules);
       case StandbyRequest.AddTail it -> validate(it.span(), rules);
+      case StandbyRequest.AddLeftover it -> validate(it.span(), rules);
       default -> {}
     }
   }
@@ -140,28 +139,18 @@ public final class StandbyEntries {
   }
 
   /**
-   * Has copies of a stopped standby's groups apply what they hold, as a promotion would. Until then
-   * one of them may have let a shard go that the next has yet to take.
+   * Has a copy of a stopped standby's group apply all that it holds, whatever that needs of other
+   * groups. Each of those entries was committed, and a restore goes actor by actor.
    *
-   * @param groups by number, with null for one of which there is no copy
+   * @return how it then stands
    */
-  public static void takeOver(List<@Nullable TableMachine> groups) throws IOException {
-    LogVector ends = LogVector.NONE;
-    for (int number = 0; number < groups.size(); number++) {
-      if (groups.get(number) instanceof TableMachine it && isStandby(it)) {
-        StandbyHeader header = applyTo(it, new StandbyRequest.Seal());
-        LogPoint end = header.through();
-        ends =
-            ends.merge(
-                LogVector.startOf(header.term(), Long.MAX_VALUE)
-                    .raised(number, end.position(), end.history()));
-      }
+  public static StandbyHeader applyAllHeld(TableMachine machine) throws IOException {
+    StandbyRequest all = new StandbyRequest.TakeOver(LogVector.startOf(Long.MAX_VALUE));
+    StandbyHeader header = applyTo(machine, new StandbyRequest.Seal());
+    while (header.role() == StandbyHeader.Role.STANDBY) {
+      header = applyTo(machine, all);
     }
-    for (TableMachine it : groups) {
-      while (it != null && isStandby(it)) {
-        applyTo(it, new StandbyRequest.TakeOver(ends));
-      }
-    }
+    return header;
   }
 
   private static StandbyHeader applyTo(TableMachine machine, StandbyRequest request)

@@ -4,11 +4,13 @@ import dev.tern.core.store.GroupLayout;
 import dev.tern.store.raft.config.StoreSettings;
 import dev.tern.store.raft.group.SetAsideFiles;
 import dev.tern.store.raft.group.StoppedReplica;
+import dev.tern.store.raft.group.guard.LogPosition;
 import dev.tern.store.raft.group.log.BackgroundJobs;
 import dev.tern.store.raft.group.log.DurableFolders;
 import dev.tern.store.raft.identity.StoreIdentity;
 import dev.tern.store.raft.machine.RegionRules;
 import dev.tern.store.raft.machine.TableMachine;
+import dev.tern.store.raft.wire.GroupView;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -17,6 +19,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /** Opens stopped nodes' replicas in copies, which lie in a scratch folder until it is closed. */
 final class ReplicaCopies implements AutoCloseable {
@@ -42,15 +45,38 @@ final class ReplicaCopies implements AutoCloseable {
     return Math.max(store.fixed().groups(), GroupLayout.MOST_GROUPS);
   }
 
-  /** Every replica of the group that the nodes hold or have kept aside, with its own folder. */
-  Map<StoppedReplica, Path> open(int group, List<StoppedReplicas.Node> nodes) throws IOException {
+  /** {@code progress} is told how far each replica goes. */
+  StoppedGroup read(int group, List<StoppedReplicas.Node> nodes, Consumer<String> progress)
+      throws IOException {
     Map<StoppedReplica, Path> found = new LinkedHashMap<>();
+    List<StoppedReplica> inPlace = new ArrayList<>();
     for (StoppedReplicas.Node node : nodes) {
-      for (Path folder : replicasIn(new StoreFolder(node.folder()).of(group))) {
-        found.put(open(group, node, folder, scratch.resolve(group + "-" + found.size())), folder);
+      Path place = new StoreFolder(node.folder()).of(group);
+      for (Path folder : replicasIn(place)) {
+        StoppedReplica replica =
+            open(group, node, folder, scratch.resolve(group + "-" + found.size()));
+        found.put(replica, folder);
+        if (folder.equals(place)) {
+          inPlace.add(replica);
+        }
       }
     }
-    return found;
+    List<StoppedReplica> replicas = List.copyOf(found.keySet());
+    List<StoppedReplica> histories = StoppedReplica.histories(replicas);
+    found.forEach((replica, folder) -> progress.accept(folder + describe(replica)));
+    if (histories.isEmpty() && (group < store.fixed().groups() || !replicas.isEmpty())) {
+      progress.accept("No copy of " + GroupView.nameOf(group) + " is left on these nodes.");
+    }
+    return new StoppedGroup(
+        replicas,
+        histories,
+        histories.size() == 1 && histories.getFirst().isFurthestOfMost(inPlace));
+  }
+
+  private static String describe(StoppedReplica replica) {
+    LogPosition end = replica.end();
+    return (end.equals(LogPosition.NONE) ? " holds nothing." : " reaches " + end + ".")
+        + (replica.isCutShort() ? " It is damaged, and had gone further." : "");
   }
 
   void close(StoppedReplica replica) throws IOException {

@@ -1,26 +1,24 @@
 package dev.tern.store.raft.node;
 
-import dev.tern.core.Limits;
 import dev.tern.core.port.Address;
 import dev.tern.core.store.StoppedStore;
 import dev.tern.core.store.Store;
 import dev.tern.store.raft.config.StoreSettings;
 import dev.tern.store.raft.group.StoppedReplica;
-import dev.tern.store.raft.group.guard.LogPosition;
 import dev.tern.store.raft.group.log.BackgroundJobs;
 import dev.tern.store.raft.identity.StoreIdentity;
 import dev.tern.store.raft.machine.ShardCustody;
 import dev.tern.store.raft.machine.StandbyEntries;
 import dev.tern.store.raft.machine.TableMachine;
 import dev.tern.store.raft.wire.GroupView;
+import dev.tern.store.raft.wire.GuestId;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The best copies of each of a region's groups that some stopped nodes hold, or have kept aside.
@@ -30,7 +28,12 @@ public final class StoppedReplicas implements StoppedStore {
   public record Node(Address address, Path folder) {}
 
   /** One history of a group, and how each shard stands in it. */
-  private record History(int group, TableMachine machine, List<ShardCustody> shards) {}
+  private record History(
+      int group, TableMachine machine, List<ShardCustody> shards, boolean cutShort) {
+    ShardCustody.Phase phaseOf(int shard) {
+      return shards.get(shard).phase();
+    }
+  }
 
   private final StoreIdentity store;
   private final ReplicaCopies copies;
@@ -38,7 +41,8 @@ public final class StoppedReplicas implements StoppedStore {
   /** The latest group first, and the best history of each. */
   private final List<History> histories = new ArrayList<>();
 
-  private final boolean standby;
+  private @Nullable StandbyCopy standby;
+  private boolean hasUnfilledGroup;
 
   /**
    * @param scratch a folder of its own with room for copies of the replicas, deleted on closing
@@ -72,96 +76,102 @@ public final class StoppedReplicas implements StoppedStore {
     this.store = store;
     copies = new ReplicaCopies(store, memory, background, scratch);
     try {
-      List<List<TableMachine>> groups = new ArrayList<>();
       for (int group = 0; group < copies.mostGroups(); group++) {
-        groups.add(read(group, nodes, progress));
+        histories.addAll(0, read(group, copies.read(group, nodes, progress), progress));
       }
-      standby =
-          !groups.getFirst().isEmpty() && StandbyEntries.isStandby(groups.getFirst().getFirst());
-      if (groups.stream().skip(store.fixed().groups()).anyMatch(it -> !it.isEmpty())) {
-        StandbyEntries.takeOver(
-            groups.stream().map(it -> it.isEmpty() ? null : it.getFirst()).toList());
+      if (histories.isEmpty() && hasUnfilledGroup) {
+        throw new IOException("this store is a spare's, or was still being filled");
       }
-      for (int group = groups.size() - 1; group >= 0; group--) {
-        for (TableMachine machine : groups.get(group)) {
-          histories.add(new History(group, machine, ShardCustody.allOf(machine)));
-        }
-      }
-      long lost = IntStream.range(0, Limits.SHARDS).filter(it -> machinesOf(it).isEmpty()).count();
-      if (lost > 0) {
-        progress.accept("No group on these nodes holds " + lost + " of the shards.");
-      }
+
     } catch (IOException | RuntimeException e) {
       close();
       throw e;
     }
   }
 
-  private List<TableMachine> read(int group, List<Node> nodes, Consumer<String> progress)
+  private List<History> read(int group, StoppedGroup found, Consumer<String> progress)
       throws IOException {
-    Map<StoppedReplica, Path> found = copies.open(group, nodes);
-    boolean founding = group < store.fixed().groups();
-    if (found.isEmpty() && !founding) {
-      return List.of();
-    }
-    List<StoppedReplica> histories = StoppedReplica.histories(List.copyOf(found.keySet()));
-    found.forEach((replica, folder) -> progress.accept(folder + describe(replica)));
-    for (StoppedReplica replica : found.keySet()) {
-      if (!histories.contains(replica)) {
+    // Mending has given the furthest all that a damaged replica had, if any disk has it.
+    boolean cutShort = found.replicas().stream().anyMatch(it -> it.wentBeyond(found.histories()));
+    for (StoppedReplica replica : found.replicas()) {
+      if (!found.histories().contains(replica)) {
         copies.close(replica);
       }
     }
-    if (histories.isEmpty()) {
-      progress.accept("No copy of " + GroupView.nameOf(group) + " is left on these nodes.");
-    } else if (histories.size() > 1) {
+    if (found.histories().size() > 1) {
       progress.accept(
           "%s went on from older disks. The backup holds %d histories of it, and a restore takes each actor's highest version."
-              .formatted(GroupView.nameOf(group), histories.size()));
+              .formatted(GroupView.nameOf(group), found.histories().size()));
     }
-    List<TableMachine> replayed = new ArrayList<>();
-    for (StoppedReplica replica : histories) {
+    List<History> replayed = new ArrayList<>();
+    for (StoppedReplica replica : found.histories()) {
       TableMachine machine = (TableMachine) replica.replay();
-      if (StandbyEntries.holdsWholeShards(machine)) {
-        replayed.add(machine);
-      } else if (founding) {
-        throw new IOException(GroupView.nameOf(group) + " is a spare's, or was still being filled");
+      if (!StandbyEntries.holdsWholeShards(machine)) {
+        hasUnfilledGroup = true;
+        progress.accept(GroupView.nameOf(group) + " is a spare's, or was still being filled.");
+        continue;
       }
+      if (StandbyEntries.isStandby(machine)) {
+        noteStandby(StandbyEntries.applyAllHeld(machine).term());
+      }
+      replayed.add(new History(group, machine, ShardCustody.allOf(machine), cutShort));
     }
     return replayed;
   }
 
-  private static String describe(StoppedReplica replica) {
-    LogPosition end = replica.end();
-    return (end.equals(LogPosition.NONE) ? " holds nothing." : " reaches " + end + ".")
-        + (replica.isCutShort() ? " It is damaged, and had gone further." : "");
+  private void noteStandby(long term) {
+    long since = GuestId.parse(store.fixed().founders().getFirst().name()).orElseThrow().since();
+    standby = new StandbyCopy(since, standby == null ? term : Math.min(term, standby.term()));
   }
 
   @Override
   public List<Store.Entry> entries(int shard) {
-    List<TableMachine> whole = machinesOf(shard);
-    return whole.isEmpty() ? List.of() : entries(whole.getFirst(), shard);
+    List<History> whole = holdersOf(shard);
+    return whole.isEmpty() ? List.of() : entries(whole.getFirst().machine(), shard);
   }
 
   @Override
   public List<List<Store.Entry>> rivals(int shard) {
-    return machinesOf(shard).stream().skip(1).map(it -> entries(it, shard)).toList();
+    return holdersOf(shard).stream().skip(1).map(it -> entries(it.machine(), shard)).toList();
   }
 
   @Override
-  public boolean isStandby() {
+  public Holding holding(int shard) {
+    List<History> whole = holdersOf(shard);
+    if (whole.isEmpty()) {
+      return Holding.MISSING;
+    }
+    History best = whole.getFirst();
+    int peer = best.shards().get(shard).peer();
+    // Only the other group's log says whether it has taken a shard that was on its way.
+    boolean mayHaveMoved =
+        switch (best.phaseOf(shard)) {
+          case RELEASED -> true;
+          case LEAVING, SEALED -> histories.stream().noneMatch(it -> it.group() == peer);
+          case HELD, ARRIVING, DISCARDING, AWAY -> false;
+        };
+    return best.cutShort() || mayHaveMoved ? Holding.CUT_SHORT : Holding.HELD;
+  }
+
+  @Override
+  public @Nullable StandbyCopy standby() {
     return standby;
   }
 
-  /** A sealed shard is no rival of the group that has taken it. */
-  private List<TableMachine> machinesOf(int shard) {
+  /** The rows that a move has left behind are no rival of the group that has taken the shard. */
+  private List<History> holdersOf(int shard) {
     List<History> whole =
-        histories.stream().filter(it -> it.shards().get(shard).isWhole()).toList();
+        histories.stream()
+            .filter(
+                it ->
+                    it.shards().get(shard).isWhole()
+                        || it.phaseOf(shard) == ShardCustody.Phase.RELEASED)
+            .toList();
     return whole.stream()
         .filter(
             it ->
                 it.group() == whole.getFirst().group()
-                    || it.shards().get(shard).phase() != ShardCustody.Phase.SEALED)
-        .map(History::machine)
+                    || it.phaseOf(shard).compareTo(ShardCustody.Phase.SEALED) < 0)
         .toList();
   }
 

@@ -234,7 +234,7 @@ class MoveRulesTest {
     second.ship(target, new MoveStep(SHARD, 1, take).entry(sealed));
     first.ship(source, new MoveStep(SHARD, 1, new MoveStep.Release()).entry(LogVector.NONE));
     assertThat(ShardCustody.allOf(second.machine).get(SHARD).isWhole()).isFalse();
-    StandbyEntries.takeOver(List.of(first.machine, second.machine));
+    StandbyEntries.applyAllHeld(second.machine);
     assertThat(ShardCustody.allOf(second.machine).get(SHARD).isWhole()).isTrue();
   }
 
