@@ -8,6 +8,7 @@ import dev.tern.simulator.standby.StandbySimulation;
 import dev.tern.simulator.store.DirectorySimulation;
 import dev.tern.simulator.store.GrowthSimulation;
 import dev.tern.simulator.store.GuestSimulation;
+import dev.tern.simulator.store.LastCopiesSimulation;
 import dev.tern.simulator.store.StoreSimulation;
 import dev.tern.testkit.rooms.RoomSimulation;
 import dev.tern.testkit.simulation.ReceiptSimulation;
@@ -63,7 +64,10 @@ public enum SeedKind {
    * Stores that add groups. An even seed has the replicated store. An odd one has hosts, and is one
    * of the other kinds on simulated stores that grow. Ask for it.
    */
-  GROWTH(0, SeedKind::growth);
+  GROWTH(0, SeedKind::growth),
+
+  /** A region of the real store dies, and some disks are left to promote or restore. Ask for it. */
+  COPIES(0, LastCopiesSimulation::run);
 
   /** A prime, so that a kind may still choose by whether its seed is even, or a multiple of 3. */
   private static final int CYCLE = 23;

@@ -1,19 +1,10 @@
 package dev.tern.simulator.store;
 
-import dev.tern.core.port.Loop;
 import dev.tern.core.store.StoppedStore;
 import dev.tern.core.store.Store;
-import dev.tern.simulator.disk.SimDisk;
-import dev.tern.simulator.raft.SimThreads;
-import dev.tern.store.raft.identity.StoreIdentity;
-import dev.tern.store.raft.node.StoppedReplicas;
 import dev.tern.testkit.invariant.Violation;
-import dev.tern.testkit.world.SimProcess;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
@@ -52,29 +43,8 @@ final class DisksLeft {
         && Arrays.equals(found, 0, confirmed.length, confirmed, 0, confirmed.length);
   }
 
-  /** As the command does, it leaves out a disk that does not say which store it is of. */
+  /** Of copies of the machines' disks. */
   static StoppedStore open(StoreCluster cluster, List<StoreMachine> machines) throws IOException {
-    List<StoppedReplicas.Node> nodes = new ArrayList<>();
-    List<StoreIdentity> stores = new ArrayList<>();
-    for (StoreMachine machine : machines) {
-      Path folder = machine.disk.copy().mount().resolve("store");
-      if (StoreIdentity.onDisk(folder).orElse(null) instanceof StoreIdentity store) {
-        nodes.add(new StoppedReplicas.Node(machine.self.address(), folder));
-        stores.add(store);
-      }
-    }
-    if (stores.isEmpty()) {
-      return _ -> List.of();
-    }
-    Loop loop =
-        new SimProcess(cluster.world, StoreCluster.REGION, "operator", SimProcess.Role.CLIENT)
-            .newLoop();
-    return new StoppedReplicas(
-        stores.getFirst(),
-        new StoreMachine.FileStorage(_ -> {}),
-        new SimThreads(loop, () -> 0),
-        nodes,
-        Files.createDirectory(new SimDisk().mount().resolve("scratch")),
-        line -> cluster.world.trace(() -> line));
+    return new LeftDisks(cluster, machines).open();
   }
 }

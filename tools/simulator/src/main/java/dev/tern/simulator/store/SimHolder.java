@@ -15,8 +15,8 @@ final class SimHolder {
   SimHolder(StoreCluster cluster, String region, int nodes) {
     this.region = region;
     for (int number = 1; number <= nodes; number++) {
-      // The name only tells the store that it is a guest.
-      String name = new GuestId(0, 1, region.charAt(0)).founderName(number);
+      // The name tells the store that it is a guest, and since which revision of the plan.
+      String name = new GuestId(region.charAt(0), 1, 1).founderName(number);
       Address address = new Address(StoreCluster.REGION, name, 7000, 0);
       machines.add(
           new StoreMachine(

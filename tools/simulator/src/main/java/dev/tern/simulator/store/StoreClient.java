@@ -179,12 +179,15 @@ final class StoreClient {
     long askedNanos = world.nanos();
     byte[] value = ByteBuffer.allocate(Long.BYTES).putLong(write).array();
     Commit.addWrite(changes, Commit.Operation.APPEND, KEY, value, value.length);
+    AskedWrite asked = new AskedWrite(write, shard, store, askedNanos, Long.MAX_VALUE);
+    cluster.writes.put(write, asked);
     commit(
         changes,
         1,
         () -> {
           long[] longer = Arrays.copyOf(writes, writes.length + 1);
           longer[writes.length] = write;
+          cluster.writes.put(write, asked.confirmedAt(world.nanos()));
           hold(longer, askedNanos);
           cluster.confirmed(subject(), askedNanos);
           later(loop.random().nextInt(4) == 0 ? () -> read(askedNanos) : next);

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -95,6 +96,9 @@ final class StoreCluster {
 
   /** Whether the clients are many times quicker than usual. */
   boolean hurried;
+
+  /** Every write that a client has asked for, by its id. */
+  final Map<Long, AskedWrite> writes = new LinkedHashMap<>();
 
   /** All that the clients may have acted on. */
   LogVector seen = LogVector.NONE;
@@ -282,13 +286,18 @@ final class StoreCluster {
     Set<Long> found = new HashSet<>();
     for (SimDisk disk :
         Stream.concat(machines.stream().map(it -> it.disk), shelf.stream()).toList()) {
-      for (byte[] file : disk.files().values()) {
-        ByteBuffer bytes = ByteBuffer.wrap(file);
-        for (int at = 0; at + Long.BYTES <= file.length; at++) {
-          if (bytes.getInt(at) == StoreHistory.WRITE_MARK) {
-            found.add(bytes.getLong(at));
-          }
-        }
+      disk.files().values().forEach(file -> found.addAll(writesIn(file)));
+    }
+
+    return found;
+  }
+
+  static Set<Long> writesIn(byte[] file) {
+    Set<Long> found = new HashSet<>();
+    ByteBuffer bytes = ByteBuffer.wrap(file);
+    for (int at = 0; at + Long.BYTES <= file.length; at++) {
+      if (bytes.getInt(at) == StoreHistory.WRITE_MARK) {
+        found.add(bytes.getLong(at));
       }
     }
     return found;

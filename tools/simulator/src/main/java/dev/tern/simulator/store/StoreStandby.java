@@ -4,6 +4,7 @@ import dev.tern.core.directory.Standby;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Result;
+import dev.tern.core.standby.StandbyLink;
 import dev.tern.core.standby.StandbyTakeover;
 import dev.tern.core.store.Commit;
 import dev.tern.core.store.LogVector;
@@ -49,6 +50,7 @@ final class StoreStandby {
   private LogVector stored = LogVector.NONE;
   private long storedAsOfNanos;
   private boolean destroyed;
+  private @Nullable HolderClient client;
 
   StoreStandby(StoreCluster cluster, StoreOperator operator) {
     this(
@@ -173,26 +175,53 @@ final class StoreStandby {
 
   /** Destroys the region, whose place the standby takes. It must have all that was stored. */
   void promote() {
+    destroyRegion(true);
+    if (world.chance(0.2)) {
+      world.count("growth: the standby's disks were backed up");
+      DisksLeft.requireWritesBy(cluster, standby.machines, spare == null ? storedAsOfNanos : 0);
+    }
+    beginPromotion();
+    takeOver();
+    serve();
     world.count("growth: the standby was promoted");
+  }
+
+  void destroyRegion(boolean powerLost) {
     destroyed = true;
-    cluster.machines.forEach(it -> it.halt(true));
+    cluster.machines.forEach(it -> it.halt(powerLost));
     List<StoreMachine> dead = List.copyOf(cluster.machines);
     cluster.machines.clear();
     long destroyedNanos = world.nanos();
     cluster.history.accept(
         new StoreHistory.AcceptedLoss(storedAsOfNanos, destroyedNanos, destroyedNanos + 1));
     dead.forEach(operator::declareGone);
-    if (world.chance(0.2)) {
-      world.count("growth: the standby's disks were backed up");
-      DisksLeft.requireWritesBy(cluster, standby.machines, spare == null ? storedAsOfNanos : 0);
-    }
+  }
+
+  /** The standby or the spare has all that was confirmed before this, and others may have heard. */
+  long storedAsOfNanos() {
+    return storedAsOfNanos;
+  }
+
+  void beginPromotion() {
     amendPlan(it -> it.in(Standby.Phase.PROMOTING));
-    SimProcess process = new SimProcess(world, standby.region, "operator", SimProcess.Role.CLIENT);
-    HolderClient client =
-        HolderClient.on(
-            process.newLoop(),
-            cluster.internet.bind(process, new Address(standby.region, "operator", 1, 0)),
-            2_500);
+  }
+
+  /** The way of an operator's command to the holders. */
+  StandbyLink link() {
+    if (client == null) {
+      SimProcess process =
+          new SimProcess(world, standby.region, "operator", SimProcess.Role.CLIENT);
+      client =
+          HolderClient.on(
+              process.newLoop(),
+              cluster.internet.bind(process, new Address(standby.region, "operator", 1, 0)),
+              2_500);
+    }
+    return client.link(() -> topology, own(topology).id());
+  }
+
+  void takeOver() {
+
     boolean[] busy = {false};
     boolean[] promoted = {false};
     operator.require(
@@ -202,7 +231,7 @@ final class StoreStandby {
             busy[0] = true;
             new StandbyTakeover(
                     plan(),
-                    client.link(() -> topology, own(topology).id()),
+                    link(),
                     result -> {
                       busy[0] = false;
                       promoted[0] |= result instanceof Result.Ok;
@@ -214,17 +243,24 @@ final class StoreStandby {
           }
         },
         () -> promoted[0]);
+  }
+
+  void serve() {
     amendPlan(it -> it.siteTerm() == 0 ? it.promoted() : it);
     cluster.seen = LogVector.NONE;
     cluster.machines.addAll(standby.machines);
     standby.machines.forEach(StoreMachine::startClients);
   }
 
-  private Standby plan() {
+  Topology topology() {
+    return topology;
+  }
+
+  Standby plan() {
     return own(topology).standby();
   }
 
-  private static Topology.Region own(Topology topology) {
+  static Topology.Region own(Topology topology) {
     return SimStandbyLoop.entryOf(topology, StoreCluster.REGION);
   }
 

@@ -1,0 +1,23 @@
+package dev.tern.simulator.store;
+
+import dev.tern.core.store.Store;
+
+/**
+ * A client's write. It rests on every other that was confirmed to the same host before it was asked
+ * for, as a gift's receipt rests on its payment.
+ *
+ * @param confirmedNanos {@link Long#MAX_VALUE} if it never was
+ */
+record AskedWrite(long id, int shard, Store host, long askedNanos, long confirmedNanos) {
+  boolean isConfirmed() {
+    return confirmedNanos != Long.MAX_VALUE;
+  }
+
+  AskedWrite confirmedAt(long nanos) {
+    return new AskedWrite(id, shard, host, askedNanos, nanos);
+  }
+
+  boolean restsOn(AskedWrite other) {
+    return host.equals(other.host) && other.confirmedNanos < askedNanos;
+  }
+}
