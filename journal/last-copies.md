@@ -1,0 +1,43 @@
+# The last copies
+
+Five ways of restoring or promoting a lost region dropped updates that the operator's disks held, and each exited with 0:
+[O10201](bugs/O10201-a-promotion-dropped-the-tail-of-a-given-disk.md), [O10203](bugs/O10203-a-standbys-copy-left-out-what-it-held.md), [O10204](bugs/O10204-one-nodes-copy-passed-for-the-whole-standby.md),
+[O10206](bugs/O10206-newer-had-a-restore-leave-out-stopped-disks.md) and [O10208](bugs/O10208-a-promotion-took-nothing-from-a-disk-with-a-snapshot.md). Each was a place where a reader stopped, and nothing compared that place with the end of the disk.
+
+## One reader, and an account before the fence
+
+`ReplicaCopies.read` opens and mends a group's replicas for both commands. `StoppedReplicas` replays them for a backup, and `StoppedLogs` offers their logs to a promotion.
+
+| command | accounts for | by | gives up with |
+| --- | --- | --- | --- |
+| `restore` | each source | `BackupSelection`: it is used, unless another proves it superseded | leaving it out |
+| `restore` | each shard of a standby | `RestoreAccount` | `--without-standby` |
+| `restore` | each shard of stopped disks | `RestoreAccount` | `--without-missing-shards` |
+| `promote` | each commit on the disks | `LeftoverShipping.findShortfalls` | `--accept-data-loss` |
+
+Missing shards have a flag of their own. `--without-backup` and `--accept-data-loss` are given in most restores from disks anyway, and would have hidden them.
+
+## When a tail is safe
+
+The tail is what lies beyond the last entry that is proved committed. A backup always takes it. To ship it always would be wrong in three ways.
+
+1. **A leader may still run.** A standby takes a span by its positions alone, so a leader could go on from a tail that it does not have. Nothing is shipped until the old site is fenced and the topology says *promoting*.
+   That is not enough, since fenced machines may start again, and a lease fences nothing yet. So `AddLeftover` is taken only at the standby's exact end, and the request with the tail also seals.
+2. **The spare may hold the true entries.** A deposed leader's tail could outgrow them, and the takeover would skip what other regions have seen. So the spare is sealed first, its entries go first, and a log counts only if it has the last of them by its stamp.
+3. **Another group may mistake it.** A need names a position, and no Raft term. A deposed leader's entry would satisfy the need for its replacement, and a gift could be doubled. So the tail is taken only in a store of one group.
+   The furthest log among most of a group's members has no such tail, since it holds all that was committed. A disk counts towards that only if it is undamaged, was not catching up, and has seen that log's last term.
+
+What is left behind is a shortfall if it has a commit. Whether that was confirmed cannot be known, so some refusals protect nothing.
+
+## What was not chosen
+
+- **Seal first, and add the disks with `AddTail`.** Two commands, one with disks and one without, would then find different cuts in different groups.
+- **Take a tail of several groups if no other group needs it.** A second command with other disks could bring the entry that does.
+- **A Raft term beside each position of a vector.** It would settle the third case, for more bytes in every commit.
+- **Fill the standby from a disk's snapshot.** A standby is never emptied in a term in which it has served, since an interrupted fill would leave neither copy. So a disk that the standby cannot follow leads to a restore.
+
+## Limits
+
+- An old copy of a disk from within the last term passes for a sound member. With a deposed leader's disk beside it, in a store of several groups, that leader's tail would be taken.
+- A copy of the standby that was taken long before the loss, in the same term, passes for the last.
+- A disk that ends before the standby does is compared by its cold starts alone. A deposed leader's entries on it count as superseded.
