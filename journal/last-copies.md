@@ -35,6 +35,7 @@ What is left behind is a shortfall if it has a commit. Whether that was confirme
 - **Take a tail of several groups if no other group needs it.** A second command with other disks could bring the entry that does.
 - **A Raft term beside each position of a vector.** It would settle the third case, for more bytes in every commit.
 - **Fill the standby from a disk's snapshot.** A standby is never emptied in a term in which it has served, since an interrupted fill would leave neither copy. So a disk that the standby cannot follow leads to a restore.
+  A restore cannot read a spare, so `tern lose --stopped` first gives the standby what only that holds.
 
 ## Limits
 

@@ -17,6 +17,7 @@ import dev.tern.core.store.LogVector;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -26,8 +27,18 @@ import org.jspecify.annotations.Nullable;
  * the standby what they hold. It may be cut short, repeated, or run beside another promotion.
  */
 public final class LeftoverShipping {
-  /** How the holders of one group stand, and what is to follow. */
-  private record Group(int number, StandbyHeader standby, LogPoint held, LeftoverPlan left) {}
+  /** A connection may have timed out while this loop read the disks, which must not begin anew. */
+  private static final int TRIES = 3;
+
+  /**
+   * How the holders of one group stand.
+   *
+   * @param held the last entry that either has
+   */
+  private record Holders(int group, StandbyHeader standby, LogPoint held) {}
+
+  /** The same, with what is to follow. */
+  private record Group(Holders holders, LeftoverPlan left) {}
 
   private final Standby plan;
   private final StandbyLink link;
@@ -64,7 +75,22 @@ public final class LeftoverShipping {
         .thenApply(each -> each.stream().mapToLong(it -> it).sum());
   }
 
+  /**
+   * Gives the standby all that only the spare holds, and nothing of the disks. A copy of it then
+   * has all that a promotion without them would have kept.
+   */
+  public CompletableFuture<Void> emptySpare() {
+    return askHolders(new StandbyRequest.Ask())
+        .thenCompose(
+            all -> ShardSweep.together(all, it -> relay(it, it.standby().through().position())))
+        .thenAccept(_ -> {});
+  }
+
   private CompletableFuture<List<Group>> survey(StandbyRequest toSpare) {
+    return askHolders(toSpare).thenApply(all -> all.stream().map(this::planFor).toList());
+  }
+
+  private CompletableFuture<List<Holders>> askHolders(StandbyRequest toSpare) {
     return ShardSweep.together(
         IntStream.range(0, plan.allGroups()).boxed().toList(),
         group ->
@@ -73,7 +99,7 @@ public final class LeftoverShipping {
                 .thenCompose(
                     standby ->
                         heldOf(group, standby, toSpare)
-                            .thenApply(held -> planFor(group, standby, held))));
+                            .thenApply(held -> new Holders(group, standby, held))));
   }
 
   private CompletableFuture<LogPoint> heldOf(
@@ -91,53 +117,66 @@ public final class LeftoverShipping {
                     : standby.through());
   }
 
-  private Group planFor(int group, StandbyHeader standby, LogPoint held) {
-    LeftoverPlan left =
-        standby.sealed()
-            ? LeftoverPlan.endingAt(held, logs.apply(group))
-            : LeftoverPlan.from(held, logs.apply(group), plan.allGroups() == 1);
-    return new Group(group, standby, held, left);
+  private Group planFor(Holders holders) {
+    List<LeftoverLog> left = logs.apply(holders.group());
+    return new Group(
+        holders,
+        holders.standby().sealed()
+            ? LeftoverPlan.endingAt(holders.held(), left)
+            : LeftoverPlan.from(holders.held(), left, plan.allGroups() == 1));
   }
 
   private CompletableFuture<List<Integer>> shortfallsOf(List<Group> groups) {
-    LogVector ends = plan.start();
-    for (Group it : groups) {
-      ends = ends.raised(it.number(), it.left().end().position(), it.left().end().history());
-    }
-    LogVector all = ends;
+    LogVector ends = endsOf(groups);
     List<Group> left = groups.stream().filter(it -> !it.left().logs().isEmpty()).toList();
-    return ShardSweep.together(left, it -> cutOf(it, all).thenApply(it.left()::keepsAll))
+    return ShardSweep.together(left, it -> cutAtHolders(it.holders(), ends))
         .thenApply(
-            kept ->
+            cuts ->
                 IntStream.range(0, left.size())
-                    .filter(it -> !kept.get(it))
-                    .mapToObj(it -> left.get(it).number())
+                    .filter(it -> !keepsAll(left.get(it), cuts.get(it), ends))
+                    .mapToObj(it -> left.get(it).holders().group())
                     .toList());
   }
 
-  /** The last position that a takeover would apply, if the groups then end so. */
-  private CompletableFuture<Long> cutOf(Group group, LogVector ends) {
-    return group.standby().role() == StandbyHeader.Role.PROMOTED
-        ? completedFuture(group.standby().settled())
-        : cutAfter(group.standby().settled(), group, ends);
+  private LogVector endsOf(List<Group> groups) {
+    LogVector ends = plan.start();
+    for (Group it : groups) {
+      ends =
+          ends.raised(it.holders().group(), it.left().end().position(), it.left().end().history());
+    }
+    return ends;
   }
 
-  private CompletableFuture<Long> cutAfter(long position, Group group, LogVector ends) {
-    if (position < group.held().position()) {
-      boolean atStandby = position < group.standby().through().position();
-      return readTail(atStandby ? plan.region() : plan.spare(), group, position)
-          .thenCompose(
-              page ->
-                  firstUnmet(page, ends) instanceof ShippedEntry it
-                      ? completedFuture(it.position() - 1)
-                      : cutAfter(page.through().position(), group, ends));
+  /** The last of the holders' positions that a takeover would apply, if the groups then end so. */
+  private CompletableFuture<Long> cutAtHolders(Holders holders, LogVector ends) {
+    return holders.standby().role() == StandbyHeader.Role.PROMOTED
+        ? completedFuture(holders.standby().settled())
+        : cutAfter(holders.standby().settled(), holders, ends);
+  }
+
+  private CompletableFuture<Long> cutAfter(long position, Holders holders, LogVector ends) {
+    if (position >= holders.held().position()) {
+      return completedFuture(position);
+    }
+    boolean atStandby = position < holders.standby().through().position();
+    return readTail(atStandby ? plan.region() : plan.spare(), holders.group(), position)
+        .thenCompose(
+            page ->
+                firstUnmet(page, ends) instanceof ShippedEntry it
+                    ? completedFuture(it.position() - 1)
+                    : cutAfter(page.through().position(), holders, ends));
+  }
+
+  private boolean keepsAll(Group group, long cutAtHolders, LogVector ends) {
+    if (cutAtHolders < group.holders().held().position()) {
+      return group.left().keepsAll(cutAtHolders);
     }
     for (LeftoverPlan.Stretch stretch : group.left().stretches()) {
       if (firstUnmet(stretch.read(), ends) instanceof ShippedEntry it) {
-        return completedFuture(it.position() - 1);
+        return group.left().keepsAll(it.position() - 1);
       }
     }
-    return completedFuture(group.left().end().position());
+    return group.left().keepsAll(group.left().end().position());
   }
 
   private @Nullable ShippedEntry firstUnmet(LogSpan span, LogVector ends) {
@@ -148,31 +187,43 @@ public final class LeftoverShipping {
   }
 
   private CompletableFuture<Long> ship(Group group) {
+    Holders holders = group.holders();
     List<LeftoverPlan.Stretch> stretches = group.left().stretches();
     if (stretches.isEmpty()) {
       return completedFuture(0L);
     }
-    return relay(group, group.standby().through().position())
+    Function<LeftoverPlan.Stretch, CompletableFuture<?>> send =
+        it -> {
+          LogSpan page = it.read();
+          return add(
+              holders.group(),
+              page,
+              new StandbyRequest.AddLeftover(page, it.equals(stretches.getLast())));
+        };
+    return relay(holders, holders.standby().through().position())
+        .thenCompose(_ -> Batches.inTurn(stretches, send))
+        .thenApply(_ -> group.left().end().position() - holders.held().position());
+  }
+
+  /** Passes on what the spare holds beyond a position. */
+  private CompletableFuture<Void> relay(Holders holders, long after) {
+    if (after >= holders.held().position()) {
+      return completedFuture(null);
+    }
+    return readTail(plan.spare(), holders.group(), after)
         .thenCompose(
-            _ ->
-                Batches.inTurn(
-                    stretches, it -> add(group, it.read(), it.equals(stretches.getLast()))))
-        .thenApply(_ -> group.left().end().position() - group.held().position());
+            page ->
+                add(
+                        holders.group(),
+                        page,
+                        holders.standby().sealed()
+                            ? new StandbyRequest.AddTail(page)
+                            : new StandbyRequest.AddLeftover(page, false))
+                    .thenCompose(_ -> relay(holders, page.through().position())));
   }
 
-  /** What the spare holds comes first. */
-  private CompletableFuture<Void> relay(Group group, long after) {
-    return after >= group.held().position()
-        ? completedFuture(null)
-        : readTail(plan.spare(), group, after)
-            .thenCompose(
-                page ->
-                    add(group, page, false)
-                        .thenCompose(_ -> relay(group, page.through().position())));
-  }
-
-  private CompletableFuture<LogSpan> readTail(int holder, Group group, long after) {
-    return ask(holder, group.number(), new StandbyRequest.ReadTail(after))
+  private CompletableFuture<LogSpan> readTail(int holder, int group, long after) {
+    return ask(holder, group, new StandbyRequest.ReadTail(after))
         .thenApply(
             reply -> {
               if (reply.tail().through().position() <= after
@@ -183,8 +234,8 @@ public final class LeftoverShipping {
             });
   }
 
-  private CompletableFuture<Void> add(Group group, LogSpan page, boolean seals) {
-    return ask(plan.region(), group.number(), new StandbyRequest.AddLeftover(page, seals))
+  private CompletableFuture<Void> add(int group, LogSpan page, StandbyRequest adding) {
+    return ask(plan.region(), group, adding)
         .thenAccept(
             reply -> {
               if (!reply.header().through().equals(page.through())) {
@@ -193,12 +244,19 @@ public final class LeftoverShipping {
             });
   }
 
-  private static TransientFailure changedMeanwhile(Group group) {
-    return new TransientFailure(
-        "the standby's copy of store group " + group.number() + " keeps changing");
+  private static TransientFailure changedMeanwhile(int group) {
+    return new TransientFailure("the standby's copy of store group " + group + " keeps changing");
   }
 
   private CompletableFuture<StandbyReply> ask(int holder, int group, StandbyRequest request) {
+    CompletableFuture<StandbyReply> reply = askOnce(holder, group, request);
+    for (int tries = 1; tries < TRIES; tries++) {
+      reply = reply.exceptionallyCompose(_ -> askOnce(holder, group, request));
+    }
+    return reply;
+  }
+
+  private CompletableFuture<StandbyReply> askOnce(int holder, int group, StandbyRequest request) {
     CompletableFuture<StandbyReply> reply = new CompletableFuture<>();
     link.request(
         holder,

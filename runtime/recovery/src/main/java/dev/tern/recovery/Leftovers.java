@@ -52,6 +52,20 @@ public record Leftovers(
         : completedFuture(List.of());
   }
 
+  /** One attempt to find out whether a promotion would keep all. If not, a restore is prepared. */
+  CompletableFuture<Boolean> allowPromotion(
+      StandbySites sites, Topology topology, Topology.Region region) {
+    if (!(shipping(sites, topology, region) instanceof LeftoverShipping shipping)) {
+      return completedFuture(true);
+    }
+    // A restore can read the standby, and not the spare.
+    return shipping
+        .findShortfalls()
+        .thenCompose(
+            it ->
+                it.isEmpty() ? completedFuture(true) : shipping.emptySpare().thenApply(_ -> false));
+  }
+
   /** One attempt at {@link LeftoverShipping#ship}. */
   CompletableFuture<Void> ship(
       StandbySites sites,

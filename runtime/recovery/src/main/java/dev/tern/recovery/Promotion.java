@@ -109,7 +109,7 @@ public final class Promotion {
 
   /**
    * Whether the region's standby and spare are whole, and answer before a promotion would give up
-   * on them, and whether it would keep all that the disks hold. It changes nothing.
+   * on them, and whether it would keep all that the disks hold. It gives nothing up.
    */
   static CompletableFuture<Boolean> isPossible(
       RecoveryClient envoy,
@@ -127,8 +127,7 @@ public final class Promotion {
             () ->
                 rehearsal
                     .attempt(topology, StandbyTakeover::rehearse)
-                    .thenCompose(_ -> leftovers.shortfalls(sites, topology, region)))
-        .thenApply(List::isEmpty)
+                    .thenCompose(_ -> leftovers.allowPromotion(sites, topology, region)))
         .exceptionallyCompose(
             failure ->
                 failure.getCause() instanceof RecoveryFailed

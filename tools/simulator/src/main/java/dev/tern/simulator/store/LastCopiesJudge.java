@@ -84,6 +84,13 @@ record LastCopiesJudge(
           "the account of a promotion changed %s to %s".formatted(before, after));
       world.count(fallsShort ? "copies: a promotion was refused" : "copies: a promotion kept all");
       if (fallsShort && world.chance(0.5)) {
+        await(() -> shipping.get().emptySpare());
+        try (StoppedStore copy = new LeftDisks(cluster, holders.standby.machines).open()) {
+          requireKept(
+              confirmedBy(holders.storedAsOfNanos()),
+              writesOf(copy),
+              "the standby of a region that was lost for its disks' sake");
+        }
         return false;
       }
       holders.beginPromotion();
