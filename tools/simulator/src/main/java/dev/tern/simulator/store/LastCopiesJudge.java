@@ -8,6 +8,7 @@ import dev.tern.core.port.Result;
 import dev.tern.core.standby.StandbyHeader;
 import dev.tern.core.standby.StandbyReply;
 import dev.tern.core.standby.StandbyRequest;
+import dev.tern.core.store.GroupLayout;
 import dev.tern.core.store.StoppedStore;
 import dev.tern.recovery.DiskContents;
 import dev.tern.recovery.LeftoverShipping;
@@ -34,7 +35,6 @@ import java.util.stream.Stream;
  * each confirmed write that they hold is kept, or the command refuses and changes nothing.
  *
  * @param powerLost whether the files may end in torn entries, whose bytes prove nothing
- * @param grown whether a later group may have pages of a shard that it never took
  * @param settledNanos the standby itself has had all that was confirmed before this
  */
 record LastCopiesJudge(
@@ -42,7 +42,6 @@ record LastCopiesJudge(
     StoreOperator operator,
     StoreStandby holders,
     boolean powerLost,
-    boolean grown,
     long settledNanos) {
   void judge(List<StoreMachine> left) throws IOException {
     World world = cluster.world;
@@ -178,7 +177,11 @@ record LastCopiesJudge(
   }
 
   private Set<Long> confirmedInFiles(LeftDisks disks) throws IOException {
-    return confirmed(disks.writesInFiles(group -> !grown || group == 0));
+    List<Set<Long>> groups = new ArrayList<>();
+    for (int group = 0; group < GroupLayout.MOST_GROUPS; group++) {
+      groups.add(disks.writesInFiles(group));
+    }
+    return where(it -> it.isConfirmed() && groups.get(it.group()).contains(it.id()));
   }
 
   private Set<Long> inShardsNotMissing(Set<Long> writes, DiskContents contents) {

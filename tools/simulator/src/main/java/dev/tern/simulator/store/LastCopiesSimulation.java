@@ -109,8 +109,7 @@ public final class LastCopiesSimulation {
     // The machine that had the trouble is always among them.
     List<StoreMachine> left = troubled.subList(0, world.random().nextInt(1, troubled.size() + 1));
     try {
-      new LastCopiesJudge(cluster, episodes.operator, holders, powerLost, grows, settledNanos)
-          .judge(left);
+      new LastCopiesJudge(cluster, episodes.operator, holders, powerLost, settledNanos).judge(left);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

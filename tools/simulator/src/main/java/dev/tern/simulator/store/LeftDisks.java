@@ -8,6 +8,7 @@ import dev.tern.store.raft.identity.StoreIdentity;
 import dev.tern.store.raft.node.StoppedLogs;
 import dev.tern.store.raft.node.StoppedReplicas;
 import dev.tern.store.raft.node.StorePlatform;
+import dev.tern.store.raft.wire.GroupView;
 import dev.tern.testkit.world.World;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -19,7 +20,6 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Copies of some machines' disks, as an operator names them to a command. */
@@ -78,17 +78,13 @@ final class LeftDisks {
         .toList();
   }
 
-  /** The writes whose bytes are in the files of some groups, whatever any reader makes of them. */
-  Set<Long> writesInFiles(IntPredicate groups) throws IOException {
+  /** The writes whose bytes are in the files of a group, whatever any reader makes of them. */
+  Set<Long> writesInFiles(int group) throws IOException {
     Set<Long> found = new TreeSet<>();
     for (StoppedReplicas.Node node : nodes) {
-      for (Path replica : groupsOn(node)) {
-        if (groups.test(
-            Integer.parseInt(replica.getFileName().toString().substring("shards-".length())))) {
-          addWrites(replica.resolve("log"), found);
-          addWrites(replica.resolve("machine"), found);
-        }
-      }
+      Path replica = node.folder().resolve(GroupView.nameOf(group));
+      addWrites(replica.resolve("log"), found);
+      addWrites(replica.resolve("machine"), found);
     }
     return found;
   }

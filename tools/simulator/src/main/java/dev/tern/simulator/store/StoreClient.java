@@ -179,7 +179,7 @@ final class StoreClient {
     long askedNanos = world.nanos();
     byte[] value = ByteBuffer.allocate(Long.BYTES).putLong(write).array();
     Commit.addWrite(changes, Commit.Operation.APPEND, KEY, value, value.length);
-    AskedWrite asked = new AskedWrite(write, shard, store, askedNanos, Long.MAX_VALUE);
+    AskedWrite asked = new AskedWrite(write, shard, store, askedNanos, Long.MAX_VALUE, -1);
     cluster.writes.put(write, asked);
     commit(
         changes,
