@@ -94,6 +94,9 @@ final class Drill {
   /** While this is set, a restore into this cluster takes separate backups, of any dates. */
   boolean acceptsLoss;
 
+  /** Whether its restores ask for a copy of a lost region's standby. */
+  boolean readsStandbys;
+
   /** What else the operator chooses for each restore. */
   UnaryOperator<Restore> choices = UnaryOperator.identity();
 
@@ -348,7 +351,8 @@ final class Drill {
             .map(Topology.Region::name)
             .collect(toSet());
     Restore restore = new Restore(envoy, name, sources, heir, sources.isEmpty() ? all : givenUp);
-    Restore chosen = acceptsLoss ? restore.acceptingLoss().ignoringDates() : restore;
+    Restore asked = readsStandbys ? restore : restore.without(RestoreAccount.Waiver.STANDBY);
+    Restore chosen = acceptsLoss ? asked.acceptingLoss().ignoringDates() : asked;
     return choices.apply(chosen).run(restoreProgress::add);
   }
 

@@ -90,6 +90,7 @@ final class RestoreAccountTest {
   @Test
   void aStandbyCountsOnlyOnceItsCopiesHaveEveryShard() {
     drill.turnStandbysOn();
+    drill.readsStandbys = true;
     append(1);
     BackupFolder last = drill.backUp(newFolder().path());
     append(2);
