@@ -130,8 +130,7 @@ public final class Promotion {
                     .thenCompose(_ -> leftovers.allowPromotion(sites, topology, region)))
         .exceptionallyCompose(
             failure ->
-                failure.getCause() instanceof RecoveryFailed
-                    ? completedFuture(false)
+                failure instanceof RecoveryFailed ? completedFuture(false)
                     : CompletableFuture.failedFuture(failure));
   }
 
