@@ -130,7 +130,8 @@ public final class Promotion {
                     .thenCompose(_ -> leftovers.allowPromotion(sites, topology, region)))
         .exceptionallyCompose(
             failure ->
-                failure instanceof RecoveryFailed ? completedFuture(false)
+                failure instanceof RecoveryFailed
+                    ? completedFuture(false)
                     : CompletableFuture.failedFuture(failure));
   }
 
