@@ -34,9 +34,13 @@ export class LocalCluster {
     return promisify(execFile)(TERN, [command, '--dir', this.folder, ...rest.map(String)], { timeout: 600_000 });
   }
 
+  /** Whether the backup is partial, as it is if damage has cut every log of a group short. */
   backUpStopped(...names) {
     const stopped = names.flatMap((name) => ['--stopped', `${this.node(name).dataDir}/../node.toml`]);
-    return promisify(execFile)(TERN, ['backup', ...stopped, '--to', this.backupFolder], { timeout: 600_000 });
+    return promisify(execFile)(TERN, ['backup', ...stopped, '--to', this.backupFolder], { timeout: 600_000 }).then(
+      () => false,
+      (failure) => (failure.code === 3 ? true : Promise.reject(failure)),
+    );
   }
 
   fault(...rest) {

@@ -137,12 +137,12 @@ async function restoreWhatIsLeft(c, folder, shape) {
   if (await until(20, async () => (await readyAmong(c, c.names())).length === 3)) return readRestored(folder, restore);
   await seeStatus(c, 'the same damage on two disks', first, 'backup --stopped', 10);
   await c.kill(first, second, wiped);
-  await c.backUpStopped(first, second);
+  const waivers = (await c.backUpStopped(first, second)) ? ['--without-missing-shards'] : [];
   c.destroy();
   const successor = new LocalCluster(`${folder}/successor`);
   process.on('exit', () => successor.destroy());
   try {
-    await successor.tern('up', ...shape, '--restore', c.backupFolder);
+    await successor.tern('up', ...shape, '--restore', c.backupFolder, ...waivers);
     await readRestored(folder, restore);
   } finally {
     successor.destroy();

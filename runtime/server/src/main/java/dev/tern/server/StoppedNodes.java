@@ -100,7 +100,9 @@ public final class StoppedNodes implements AutoCloseable {
         }
         found = new Found(store, each.getValue(), new ArrayList<>());
       } else {
-        progress.accept(each.getKey() + " does not say which store it is of.");
+        progress.accept(
+            each.getKey()
+                + " does not say which store it is of, and is left out unless its replicas do.");
       }
     }
     if (found == null) {
