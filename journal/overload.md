@@ -157,7 +157,7 @@ The rule since then: work is admitted before it is paid for, at the rate that it
 
 **A copy sheds its own line** (`BacklogShedder`). It serves a run for 1 ms and holds the rest, so the host's intake saw a millisecond of each run, and the line grew until every call ran as its time ended.
 To have the intake pay for whole runs was rejected without a trial: 256 updates of 1 ms would hold the loop, and its heartbeats. Repeats that one read sets free go in slices too, under the same rule.
-A repeat whose verdict is in the archive is refused while such reads queue for over 250 ms. Those reads alone kept the lobby down once the load had gone.
+A repeat whose verdict is in the archive is refused while such reads queue for over 250 ms. In one trial without that, repeats still timed out 25 s after the load had gone; that those reads were the cause is inferred.
 
 **A gateway follows what the actor finishes** (`ActorWindows`).
 

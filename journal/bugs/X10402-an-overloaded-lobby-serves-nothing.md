@@ -18,4 +18,4 @@
 
 **Cost** Five bytes for a call or a run. In an overload of over 2 s, most refused calls fail at once, where they were retried until their timeout. The released C# client reports such a call as in doubt.
 
-**Test** `HotActorOverloadTest`, `CallDeadlineTest`, `LateCallsTest`, `LoadShedderTest`, and the clients' `budget.test.ts` and `BudgetTests`. The planted bugs are `X10402-…`. The bound on reads of the archive has no test of its own.
+**Test** `HotActorOverloadTest`, `CallDeadlineTest`, `LateCallsTest`, `LoadShedderTest`, `ManyVerdictsTest`, and the clients' `budget.test.ts` and `BudgetTests`. The planted bugs are `X10402-…`.

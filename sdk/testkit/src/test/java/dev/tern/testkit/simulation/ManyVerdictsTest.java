@@ -8,6 +8,7 @@ import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.CallId;
 import dev.tern.core.call.UpdateReceipt;
+import dev.tern.core.call.VerdictRun;
 import dev.tern.core.caller.CallerSettings;
 import dev.tern.core.directory.Topology.Standing;
 import dev.tern.core.port.Loop;
@@ -175,6 +176,31 @@ final class ManyVerdictsTest {
     client.caller().call(update, archived, 0, again::add);
     scenario.world.runForMs(2000);
     assertConfirmed(again.getLast(), 2501);
+  }
+
+  @Test
+  void norBehindManyReadsThatTheStoreAnswersSlowly() {
+    scenario.partition();
+    List<List<Answer>> calls = send(scenario.inEast, 30_000, _ -> update);
+    scenario.inEast.process().kill();
+    scenario.heal();
+    scenario.world.runForMs(10_000);
+    SimClient client = connect(scenario.east);
+    holdsScans = true;
+    for (int page = 1; page <= 25; page++) {
+      client.caller().call(update, idOf(calls.get(page * VerdictRun.SPAN)), 0, _ -> {});
+    }
+    scenario.world.runForMs(400);
+    heldScans.removeFirst().run();
+    scenario.world.runForMs(10);
+    long reads = scenario.cluster.count(HostStats.Event.ARCHIVE_READ);
+
+    client.caller().call(update, idOf(calls.get(27 * VerdictRun.SPAN)), 0, _ -> {});
+    scenario.world.runForMs(10);
+
+    assertThat(scenario.cluster.count(HostStats.Event.ARCHIVE_READ))
+        .isEqualTo(reads)
+        .isGreaterThanOrEqualTo(25);
   }
 
   @Test
