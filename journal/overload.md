@@ -178,7 +178,24 @@ But the released clients give up a call whose refusal says `final`. So a node ke
 
 **A gateway that is itself behind** let calls in up to 750 ms late, and then gave all of them up, in doubt. A third of the players got nothing, at the calm load. While it gives calls up, it now refuses from 250 ms.
 
-The figures are in [the bug's page](bugs/X10402-an-overloaded-lobby-serves-nothing.md).
+### Measured
+
+Three nodes of one core each, and 3,000 TypeScript clients. An update computes for 50 µs. The hot actor's node has one core for its host, sequencer, store and a third of the sockets. Each row is one run, with a surge of 20 s.
+Capacity is the best 5 s of a rising load. The lobby answered 4,900 a second then, and confirmed 4,500.
+
+| actor, clients | offered | served within 2 s, in each 5 s | attempts a second, at most | well after |
+| --- | --- | --- | --- | --- |
+| lobby, before | 10,500 | 1,930, 78, 0, 0 | 70,500 | not in 15 s |
+| lobby, new clients | 10,500 | 2,845, 2,413, 2,997, 3,068 | 19,600 | at once |
+| the same again | 10,500 | 3,418, 3,746, 3,259, 3,504 | 19,600 | at once |
+| lobby, released clients | 10,500 | 3,138, 2,551, 2,845, 3,670 | 19,400 | at once |
+| the same, at three times its capacity | 14,700 | 3,662, 3,299, 3,668, 3,529 | 30,400 | at once |
+| one single-instance actor that can do 9,900, released clients | 29,800 | 5,475, 5,758, 6,460, 6,596 | 56,600 | at once |
+
+No host was dropped after the fix. **The aim of 80% of capacity is missed: these runs served 63 to 79% of it, and 54% in the worst 5 s.** Reading a call from a socket and refusing it costs about 30 µs, two fifths of it in the kernel, with no large item in a profile.
+So the gateway took 27 to 40% of the hot core, where it had taken 17. A lobby also runs its queued updates again in each rebase, on that same core. Nodes with a core for each loop were not tried.
+
+One run overloaded 3,000 single-instance actors, with all three nodes on one core, so that the gateways filled first. It served 1,500 to 5,300 a second of a capacity of 8,500. Other work starved its generator, so it is void, and that case is not shown to hold.
 
 The other queues and retries were read against the rule. Letters wait from 0.1 to 3.2 s, a task's calls from 0.1 to 30 s, and questions after verdicts from 1 to 4 s. None has more than one attempt open.
 A watch's query and a trade's decision are repeated after a fixed 200 ms, one at a time, and the former within a twentieth of the loop. Those were left.
