@@ -192,7 +192,7 @@ Capacity is the best 5 s of a rising load. The lobby answered 4,900 a second the
 | the same, at three times its capacity | 14,700 | 3,662, 3,299, 3,668, 3,529 | 30,400 | at once |
 | one single-instance actor that can do 9,900, released clients | 29,800 | 5,475, 5,758, 6,460, 6,596 | 56,600 | at once |
 
-No host was dropped after the fix. **The aim of 80% of capacity is missed: these runs served 63 to 79% of it, and 54% in the worst 5 s.** Reading a call from a socket and refusing it costs about 30 µs, two fifths of it in the kernel, with no large item in a profile.
+No host was dropped after the fix. **The aim of 80% of capacity is missed: these runs served 61 to 79% of it, and 54% in the worst 5 s.** Reading a call from a socket and refusing it costs about 30 µs, two fifths of it in the kernel, with no large item in a profile.
 So the gateway took 27 to 40% of the hot core, where it had taken 17. A lobby also runs its queued updates again in each rebase, on that same core. Nodes with a core for each loop were not tried.
 
 One run overloaded 3,000 single-instance actors, with all three nodes on one core, so that the gateways filled first. It served 1,500 to 5,300 a second of a capacity of 8,500. Other work starved its generator, so it is void, and that case is not shown to hold.

@@ -1,6 +1,6 @@
 # X10402. An overloaded lobby served nothing, long after the surge
 
-**Fixed** on one machine: the lobby serves through the surge, and is well at once after it. It serves [63 to 79% of its capacity](../overload.md#measured), where the aim is 80%. The lobby from sockets at 150,000 updates a second (N13), which this repeats, has not been run again.
+**Fixed** on one machine: the lobby serves through the surge, and is well at once after it. It serves [61 to 79% of its capacity](../overload.md#measured), where the aim is 80%. The lobby from sockets at 150,000 updates a second (N13), which this repeats, has not been run again.
 
 **Found by** A test of the system's limits from outside, after [that run](../full-gateways.md#half-a-million-again) had collapsed.
 
