@@ -6,6 +6,7 @@ import dev.tern.core.schema.Catalog;
 import dev.tern.server.config.BadConfig;
 import dev.tern.server.config.NetworkConfig;
 import dev.tern.server.config.NodeConfig;
+import dev.tern.server.config.SocketLimit;
 import dev.tern.server.config.SecurityConfig;
 import dev.tern.server.guard.GuardedType;
 import dev.tern.server.guard.RunningMethod;
@@ -65,6 +66,7 @@ public final class TernNode implements AutoCloseable {
 
   /** Starts a node with exactly these actors. */
   public static TernNode start(NodeConfig config, Catalog catalog) {
+    SocketLimit.requireRoomFor(config.network().maxSockets());
     return new TernNode(
         SeedFollower.awaitSeeds(config),
         GuardedType.guard(catalog, config.host().runLimitMs()),

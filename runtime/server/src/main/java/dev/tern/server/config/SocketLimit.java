@@ -5,7 +5,7 @@ import dev.tern.transport.OpenFiles;
 /**
  * {@code network.max_sockets}, which by default is what the heap and the limit on open files allow.
  */
-final class SocketLimit {
+public final class SocketLimit {
   /**
    * Of the heap. A socket with two watches takes about a third of this, and as much again outside
    * the heap. journal/watch-leases.md has the measurements.
@@ -20,18 +20,23 @@ final class SocketLimit {
 
   private SocketLimit() {}
 
-  /** Refuses a setting by which sockets could take the files that the store needs. */
   static int read(SettingsReader settings, OpenFiles files, boolean secured) {
     int usual = of(Runtime.getRuntime().maxMemory(), files, secured);
-    int sockets = settings.number("network.max_sockets", usual, 1, 10_000_000);
-    long most = Math.max(usual, OpenFiles.hereWith(sockets).sockets());
+    return settings.number("network.max_sockets", usual, 1, 10_000_000);
+  }
+
+  /**
+   * Refuses a setting by which sockets could take the files that the store needs. Only a node asks,
+   * since a command that reads its file has a limit of its own.
+   */
+  public static void requireRoomFor(int sockets) {
+    long most = Math.max(LEAST, OpenFiles.hereWith(sockets).sockets());
     if (sockets > most) {
       throw new BadConfig(
           ("network.max_sockets is %d, but the limit on open files has room for %d; lower it, or"
                   + " raise that limit (ulimit -n) to %d")
               .formatted(sockets, most, OpenFiles.neededFor(sockets)));
     }
-    return sockets;
   }
 
   static int of(long heapBytes, OpenFiles files, boolean secured) {

@@ -68,11 +68,24 @@ final class TokenVerifier {
     if (pass == null) {
       pass = read(token);
       verified.put(token, pass);
+    } else if (!pass.validAt(System.currentTimeMillis())) {
+      pass = readAgain(token, pass);
     }
     if (!pass.validAt(System.currentTimeMillis())) {
       throw refusal(AccessPolicy.LAPSED.reason());
     }
     return pass;
+  }
+
+  /** Its key may be published anew, under other labels. If not, it stays as it was: lapsed. */
+  private VerifiedToken readAgain(String token, VerifiedToken lapsed) {
+    try {
+      VerifiedToken pass = read(token);
+      verified.put(token, pass);
+      return pass;
+    } catch (Invalid _) {
+      return lapsed;
+    }
   }
 
   /** The token's pass, if it is good and that can be told without checking a signature. */

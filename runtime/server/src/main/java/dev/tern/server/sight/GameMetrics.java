@@ -5,9 +5,13 @@ import io.micrometer.core.instrument.config.MeterFilter;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** What a game counts in Micrometer's global registry, for {@code /metrics}. */
 public final class GameMetrics {
+  private static final Logger LOG = LoggerFactory.getLogger(GameMetrics.class);
+
   /** A name that came twice would have Prometheus refuse the whole page. */
   private static final String NODES_OWN = "(tern|jvm|process|system|disk)[._].*";
 
@@ -24,7 +28,13 @@ public final class GameMetrics {
     }
   }
 
+  /** Nothing, if one of them cannot be shown. The node's own must be served all the same. */
   static synchronized String scrape() {
-    return registry == null ? "" : registry.scrape();
+    try {
+      return registry == null ? "" : registry.scrape();
+    } catch (RuntimeException e) {
+      LOG.warn("The game's metrics are left out, since one cannot be shown: {}", e.toString());
+      return "";
+    }
   }
 }

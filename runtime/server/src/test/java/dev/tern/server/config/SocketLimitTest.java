@@ -1,6 +1,7 @@
 package dev.tern.server.config;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.tern.transport.OpenFiles;
@@ -23,18 +24,15 @@ class SocketLimitTest {
     assertThat(SocketLimit.of(heapMib << 20, OpenFiles.within(files), secured)).isEqualTo(sockets);
   }
 
-  /** The node may refuse the setting, or hold fewer than it says. */
   @Test
-  void noSettingGivesSocketsTheFilesOfTheStore() {
+  void aCommandReadsAnySettingAndANodeGivesNoSocketTheFilesOfTheStore() {
     int most = 10_000_000;
     assumeTrue(OpenFiles.HERE.sockets() < most, "this process has files for any setting");
     SettingsReader settings = new SettingsReader(Map.of("network.max_sockets", most));
 
-    try {
-      long sockets = NetworkConfig.read(settings, "east", false).maxSockets();
-      assertThat(sockets).isLessThanOrEqualTo(OpenFiles.HERE.sockets());
-    } catch (BadConfig e) {
-      assertThat(e).hasMessageContaining("network.max_sockets");
-    }
+    assertThat(NetworkConfig.read(settings, "east", false).maxSockets()).isEqualTo(most);
+    assertThatThrownBy(() -> SocketLimit.requireRoomFor(most))
+        .isInstanceOf(BadConfig.class)
+        .hasMessageContaining("network.max_sockets");
   }
 }

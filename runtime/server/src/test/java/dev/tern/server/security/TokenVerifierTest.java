@@ -171,4 +171,16 @@ class TokenVerifierTest {
     assertThat(pass.validAt(0)).isFalse();
     assertRefused(token, "withdrawn");
   }
+
+  @Test
+  void aTokenThatWasSeenStaysGoodWhenItsKeyIsLabelledAnew() throws Exception {
+    String token = signed(claims());
+    var _ = tokens.verify(token);
+
+    ECKey labelled = new ECKey.Builder(key).algorithm(JWSAlgorithm.ES256).build();
+    Files.writeString(file, new JWKSet(labelled).toString());
+    keys.refresh();
+
+    assertThat(tokens.verify(token).identity().subject()).isEqualTo("ana");
+  }
 }
