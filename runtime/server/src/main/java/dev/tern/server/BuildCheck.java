@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.tern.api.spi.Input;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.schema.ClientContract;
+import dev.tern.core.schema.DroppedInCalls;
 import dev.tern.core.schema.Schema;
 import dev.tern.core.schema.SchemaHistory;
 import dev.tern.core.schema.UpgradeCheck;
@@ -101,10 +102,25 @@ public final class BuildCheck {
         .toList();
   }
 
-  /** The tasks of which no run must be unfinished. None hold up going back, which is temporary. */
+  /** The tasks of the latest build that these jars lack. */
   public List<String> tasksRemovedBy(List<Path> apps) {
+    return history.latest().tasksRemovedBy(AppScanner.schemaOf(apps));
+  }
+
+  /**
+   * Whether these very jars have run before. No stored call holds up going back, which is
+   * temporary. New code that stores what an earlier build did is no such step.
+   */
+  public boolean goesBackTo(List<Path> apps) {
+    return history.includes(AppScanner.schemaOf(apps), BuildDigest.of(apps));
+  }
+
+  /** The types whose actors may hold a letter or a reminder for a method that these jars lack. */
+  public List<String> typesThatMayCallWhatLacksIn(List<Path> apps) {
     Schema build = AppScanner.schemaOf(apps);
-    return history.includes(build) ? List.of() : history.latest().tasksRemovedBy(build);
+    return new DroppedInCalls(history.latest(), build).lacksMethods()
+        ? history.latest().typeNames().stream().filter(build.typeNames()::contains).toList()
+        : List.of();
   }
 
   /**
@@ -133,6 +149,12 @@ public final class BuildCheck {
                             + it
                             + ": it takes services, and cannot be made here."),
             history.givenUpBy(build).stream().map(it -> "The build drops " + it + "."),
+            tasksRemovedBy(apps).stream()
+                .map(
+                    it ->
+                        "The build drops the task "
+                            + it
+                            + ". A run that has not ended by then gets stuck."),
             history.unusedBy(build).stream()
                 .map(it -> "Going back: " + it + ". Its data is kept, unused."))
         .flatMap(it -> it)

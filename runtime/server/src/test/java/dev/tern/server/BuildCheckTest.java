@@ -3,11 +3,16 @@ package dev.tern.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tern.api.spi.Output;
+import dev.tern.core.schema.SchemaHistory;
 import dev.tern.server.config.BadConfig;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Base64;
 import java.util.List;
+import java.util.SplittableRandom;
 import javax.tools.ToolProvider;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -102,6 +107,41 @@ final class BuildCheckTest {
 
     assertThatThrownBy(() -> check.requireFit(List.of(app)))
         .hasMessageContaining("compile it again");
+  }
+
+  @Test
+  void newCodeThatStoresWhatAnEarlierBuildDidIsNoStepBack(@TempDir Path folder) throws IOException {
+    String task =
+        "@Task static java.util.concurrent.CompletableFuture<Void> nap(TaskContext c) { return null; }";
+    List<Path> first = hero(folder.resolve("first"), "");
+    List<Path> third = hero(folder.resolve("third"), "static void helper() {}");
+    SchemaHistory history = SchemaHistory.NONE;
+    for (List<Path> it : List.of(first, hero(folder.resolve("second"), task))) {
+      history = history.with(AppScanner.schemaOf(it), BuildDigest.of(it), new SplittableRandom(1));
+    }
+    Output schemas = new Output();
+    history.write(schemas);
+    String status =
+        "{\"region\": {\"topology\": {\"version\": 1, \"schemas\": \"%s\"}}}"
+            .formatted(Base64.getEncoder().encodeToString(schemas.toBytes()));
+    BuildCheck check = BuildCheck.byStatus(List.of(status.getBytes(StandardCharsets.UTF_8)));
+
+    assertThat(List.of(check.goesBackTo(first), check.goesBackTo(third)))
+        .containsExactly(true, false);
+    assertThat(check.tasksRemovedBy(third)).containsExactly("Hero.nap");
+    assertThat(check.typesThatMayCallWhatLacksIn(third)).contains("Hero");
+    assertThat(check.requireFit(first)).anyMatch(it -> it.contains("drops the task Hero.nap"));
+  }
+
+  private static List<Path> hero(Path folder, String members) throws IOException {
+    String hero =
+        "package built; import dev.tern.api.*; @Actor(Instances.SINGLE) public class Hero { @Update void earn() {} %s }";
+    Path source =
+        Files.writeString(
+            Files.createDirectory(folder).resolve("Hero.java"), hero.formatted(members));
+    String[] arguments = {"-proc:full", "-d", folder.toString(), source.toString()};
+    assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, arguments)).isZero();
+    return List.of(folder);
   }
 
   @Test

@@ -86,10 +86,6 @@ final class CheckCommand implements Callable<Integer> {
                       "Only a check against the cluster can tell whether an actor still needs %s."
                           .formatted(it)));
     }
-    for (String task : check.tasksRemovedBy(jars)) {
-      findings.add(
-          "The build drops the task " + task + ". A run that has not ended by then gets stuck.");
-    }
     findings.forEach(out::println);
     out.println(
         findings.isEmpty() ? "The build keeps all that is stored." : "A node would admit it.");

@@ -24,11 +24,16 @@ record StoredDataCheck(CallCommand.Where where, AuthorityOption authority) {
    */
   Set<String> requireUnneeded(BuildCheck check, List<Path> jars) throws InterruptedException {
     MigrateCommand.requireFinished(check.migrationsEndedBy(jars), where, authority);
-    TasksCommand.requireEnded(check.tasksRemovedBy(jars), where, authority);
     Set<String> names = new TreeSet<>();
     DropCount count = DropCount.NONE;
+    if (!check.goesBackTo(jars)) {
+      TasksCommand.requireEnded(check.tasksRemovedBy(jars), where, authority);
+      for (String type : check.typesThatMayCallWhatLacksIn(jars)) {
+        count = count.plus(count(type, jars, "?cursor=" + DropCountStep.CALLS));
+      }
+    }
     for (var type : check.dropsToCount(jars).entrySet()) {
-      count = count.plus(count(type.getKey(), jars));
+      count = count.plus(count(type.getKey(), jars, ""));
       names.addAll(type.getValue());
     }
     if (!count.objection().isEmpty()) {
@@ -37,7 +42,8 @@ record StoredDataCheck(CallCommand.Where where, AuthorityOption authority) {
     return names;
   }
 
-  private DropCount count(String type, List<Path> jars) throws InterruptedException {
+  private DropCount count(String type, List<Path> jars, String firstQuery)
+      throws InterruptedException {
     Output build = new Output();
     AppScanner.schemaOf(jars).write(build);
     String path = "/v1/admin/drops/" + CallCommand.escape(type);
@@ -45,7 +51,7 @@ record StoredDataCheck(CallCommand.Where where, AuthorityOption authority) {
     DropCount count = DropCount.NONE;
     try (StateRequests requests = new StateRequests(where, authority, Duration.ofMinutes(1));
         ProgressBar bar = new ProgressBar(false)) {
-      for (String query = ""; query != null; ) {
+      for (String query = firstQuery; query != null; ) {
         DropCountStep step =
             json.readValue(requests.ask(path + query, build.toBytes()).body(), DropCountStep.class);
         count = count.plus(step.count());

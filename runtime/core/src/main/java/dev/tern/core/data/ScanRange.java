@@ -18,7 +18,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param asleepIn if not 0, only the actors whose headers hold a sleeping run of this task
  */
-public record ScanRange(int type, byte[] prefix, boolean states, byte[] from, int asleepIn) {
+public record ScanRange(
+    int type,
+    byte[] prefix,
+    boolean states,
+    byte[] from,
+    int asleepIn,
+    @Nullable CallSearch calls) {
   /** Each length that an id may have, as it is written, in the order of the store. */
   private static final List<byte[]> LENGTHS =
       IntStream.rangeClosed(Integer.BYTES, Integer.BYTES + Limits.KEY_BYTES)
@@ -27,7 +33,7 @@ public record ScanRange(int type, byte[] prefix, boolean states, byte[] from, in
           .toList();
 
   public ScanRange(int type, byte[] prefix, boolean states, byte[] from) {
-    this(type, prefix, states, from, 0);
+    this(type, prefix, states, from, 0, null);
   }
 
   public static byte[] positionOf(ActorId actor) {
@@ -41,11 +47,15 @@ public record ScanRange(int type, byte[] prefix, boolean states, byte[] from, in
         in.readBytes(),
         in.readBoolean(),
         in.readBytes(),
-        in.remaining() > 0 ? in.readInt() : 0);
+        in.remaining() > 0 ? in.readInt() : 0,
+        in.remaining() > 0 ? CallSearch.read(in) : null);
   }
 
   byte[] toArguments() {
     Output out = new Output().writeBytes(prefix).writeBoolean(states).writeBytes(from);
+    if (calls != null) {
+      calls.write(out.writeInt(0));
+    }
     return (asleepIn == 0 ? out : out.writeInt(asleepIn)).toBytes();
   }
 

@@ -95,7 +95,7 @@ public final class StateReader {
   /** A step that reads in fewer shards by {@code divisor}, though in at least one. */
   public CompletableFuture<ScanStep> scan(
       ActorType<?> type, String prefix, boolean states, @Nullable String cursor, int divisor) {
-    return scan(type, prefix, states, cursor, divisor, true, 0)
+    return scan(type, prefix, states, cursor, divisor, true, 0, null)
         .thenApply(
             it ->
                 new ScanStep(
@@ -105,13 +105,18 @@ public final class StateReader {
   /** As {@link #scan} without states, of the actors that keep a sleeping run of one task. */
   public CompletableFuture<ScanStep> scanAsleep(
       ActorType<?> type, String prefix, int task, @Nullable String cursor) {
-    return scan(type, prefix, false, cursor, 1, true, task);
+    return scan(type, prefix, false, cursor, 1, true, task, null);
+  }
+
+  CompletableFuture<ScanStep> scanCalls(
+      ActorType<?> type, CallSearch calls, @Nullable String cursor) {
+    return scan(type, "", true, cursor, 1, true, 0, calls);
   }
 
   /** As {@link #scan}, with rows for the actors that are deleted or absent too, in whatever era. */
   CompletableFuture<ScanStep> scanWithDeleted(
       ActorType<?> type, String prefix, boolean states, @Nullable String cursor, int divisor) {
-    return scan(type, prefix, states, cursor, divisor, false, 0);
+    return scan(type, prefix, states, cursor, divisor, false, 0, null);
   }
 
   private CompletableFuture<ScanStep> scan(
@@ -121,7 +126,8 @@ public final class StateReader {
       @Nullable String cursor,
       int divisor,
       boolean inOneEra,
-      int asleepIn) {
+      int asleepIn,
+      @Nullable CallSearch calls) {
     byte[] start = prefix.getBytes(StandardCharsets.UTF_8);
     byte[] scope = ActorId.of(type.id(), prefix).bytes();
     if (start.length > Limits.KEY_BYTES || !Utf8.canEncode(prefix)) {
@@ -144,7 +150,7 @@ public final class StateReader {
                     read(
                         type,
                         it.shard(),
-                        new ScanRange(type.id(), start, states, it.from(), asleepIn)))
+                        new ScanRange(type.id(), start, states, it.from(), asleepIn, calls)))
             .toList();
     return whenAllEnd(pages).thenApply(_ -> join(at, pages, scope, inOneEra));
   }

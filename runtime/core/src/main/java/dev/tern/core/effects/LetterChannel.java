@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,6 +59,10 @@ final class LetterChannel {
 
   LetterChannel(ActorId to) {
     this.to = to;
+  }
+
+  Stream<Send> letters() {
+    return letters.stream().map(Numbered::letter);
   }
 
   long weightBytes() {

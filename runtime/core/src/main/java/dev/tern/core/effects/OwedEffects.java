@@ -3,6 +3,7 @@ package dev.tern.core.effects;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
+import dev.tern.core.state.Effect.Send;
 import dev.tern.core.trade.StoredTrades;
 import dev.tern.core.trade.TradeRecord;
 import java.util.List;
@@ -49,6 +50,10 @@ public final class OwedEffects {
             .filter(it -> !it.to.equals(actor))
             .map(it -> it.withoutFallbacksTo(actor))
             .toList());
+  }
+
+  public Stream<Send> letters() {
+    return channels.stream().flatMap(LetterChannel::letters);
   }
 
   public boolean isEmpty() {

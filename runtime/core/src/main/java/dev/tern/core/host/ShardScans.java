@@ -5,6 +5,7 @@ import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
 import dev.tern.core.data.ActorRow;
+import dev.tern.core.data.CallSearch;
 import dev.tern.core.data.Lineage;
 import dev.tern.core.data.ScanRange;
 import dev.tern.core.data.ShardRows;
@@ -132,13 +133,15 @@ final class ShardScans {
       int bytes = rows.stream().mapToInt(ActorRow::sizeBytes).sum();
       shard.exit().whenFitToShow(attempt.call().actor(), bytes, () -> then.accept(page));
     } else if (!attempt.answered()) {
+      byte[] table =
+          range.calls() instanceof CallSearch it && it.inMarks() ? StoreKeys.outboxes() : HOMES;
       shard.scanInTurn(
-          new Output().writeRaw(HOMES).writeRaw(from).toBytes(),
-          StoreKeys.beyond(HOMES),
+          new Output().writeRaw(table).writeRaw(from).toBytes(),
+          StoreKeys.beyond(table),
           PAGE_BYTES,
           page -> {
             boolean enough = sift(page, range, rows) > PAGE_BYTES / MOST_READS;
-            byte[] next = page.more() ? range.seek(positionAfter(page)) : null;
+            byte[] next = page.more() ? range.seek(positionAfter(page, table)) : null;
             read(attempt, range, next, rows, enough ? 0 : readsLeft - 1, then);
           });
     }
@@ -147,14 +150,20 @@ final class ShardScans {
   /** Returns how many of the page's bytes were in the range. */
   private int sift(Store.Page page, ScanRange range, List<ActorRow> rows) {
     Lineage lineage = Lineage.of(topology());
+    StoredCallFilter calls =
+        range.calls() instanceof CallSearch it && !page.entries().isEmpty()
+            ? new StoredCallFilter(it, topology().schemas().latest())
+            : null;
     int bytes = 0;
     for (Store.Entry entry : page.entries()) {
       ActorId actor = StoreKeys.actorOf(entry.key());
       if (range.includes(actor)) {
         ActorRow row =
-            range.asleepIn() == 0
-                ? OwnershipHeader.rowOrUnsettled(actor, entry.value())
-                : OwnershipHeader.rowIfAsleepIn(range.asleepIn(), actor, entry.value());
+            calls != null
+                ? calls.rowOf(actor, entry)
+                : range.asleepIn() == 0
+                    ? OwnershipHeader.rowOrUnsettled(actor, entry.value())
+                    : OwnershipHeader.rowIfAsleepIn(range.asleepIn(), actor, entry.value());
         if (row != null) {
           rows.add(row.withStateIf(range.states()).readIn(lineage));
         }
@@ -164,9 +173,9 @@ final class ShardScans {
     return bytes;
   }
 
-  private static byte[] positionAfter(Store.Page page) {
+  private static byte[] positionAfter(Store.Page page, byte[] table) {
     byte[] key = StoreKeys.after(page.entries().getLast().key());
-    return Arrays.copyOfRange(key, HOMES.length, key.length);
+    return Arrays.copyOfRange(key, table.length, key.length);
   }
 
   private Topology topology() {

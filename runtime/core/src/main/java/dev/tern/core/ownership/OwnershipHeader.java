@@ -9,12 +9,15 @@ import dev.tern.core.effects.OwedEffects;
 import dev.tern.core.effects.StoredLeases;
 import dev.tern.core.effects.StoredReminders;
 import dev.tern.core.sequencer.SequencerHeader;
+import dev.tern.core.state.Effect.Reminder;
+import dev.tern.core.state.Effect.Send;
 import dev.tern.core.state.LiveState;
 import dev.tern.core.state.StoredState;
 import dev.tern.core.trade.StoredTrades;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -122,6 +125,17 @@ public record OwnershipHeader(Standing standing, Location location) {
             .map(StoredReminders::sleepersAmong)
             .orElse(List.of())
         : List.of();
+  }
+
+  /** The letters that a stored actor has yet to deliver, and those of its reminders. */
+  public static List<Send> lettersIn(byte[] stored) {
+    if (!hasAffairs(stored)) {
+      return List.of();
+    }
+    byte[] header = StoredState.load(stored).header();
+    List<Reminder> reminders = effectsIn(header, StoredReminders::in).orElse(List.of());
+    return Stream.concat(owedIn(header).letters(), reminders.stream().map(Reminder::letter))
+        .toList();
   }
 
   /** The {@link ActorRow#leases} in the header of a stored actor. */

@@ -107,6 +107,21 @@ public final class Schema {
     return SchemaComparison.between(this, build).removedTasks();
   }
 
+  /** The stored names of its types. */
+  public List<String> typeNames() {
+    return types().stream().map(StoredType::name).toList();
+  }
+
+  /** Its updates and tasks, each as {@code Type.method} by stored names. */
+  Map<String, StoredMethod> methodsByPath() {
+    Map<String, StoredMethod> all = new TreeMap<>();
+    for (StoredType type : types()) {
+      Stream.concat(type.updates.stream(), type.tasks.stream())
+          .forEach(it -> all.put(type.name + "." + it.name, it));
+    }
+    return all;
+  }
+
   Stream<KnownMethod> tasks() {
     return methods(StoredType::tasks);
   }

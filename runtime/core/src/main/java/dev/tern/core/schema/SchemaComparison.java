@@ -14,6 +14,7 @@ import dev.tern.core.schema.ShapeTable.StructKey;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -43,6 +44,7 @@ final class SchemaComparison {
   private final List<String> droppedConstants = new ArrayList<>();
   private final Set<String> endedMigrations = new TreeSet<>();
   private final Set<String> dropsToCount = new TreeSet<>();
+  private final Set<String> constantsToCount = new TreeSet<>();
   private final Set<List<StructKey>> compared = new HashSet<>();
 
   /** Whether both schemas have all marks, so that the lack of one means something. */
@@ -74,6 +76,11 @@ final class SchemaComparison {
   /** The fields, constants and variants that the build drops, and does not say that it discards. */
   Set<String> dropsToCount() {
     return dropsToCount;
+  }
+
+  /** Those of them that are constants. */
+  Set<String> constantsToCount() {
+    return constantsToCount;
   }
 
   /** The tasks that the build lacks, each as {@code Type.method} by stored names. */
@@ -126,6 +133,28 @@ final class SchemaComparison {
         .stateOf(type)
         .ifPresent(
             old -> comparison.compareStructs(type, old, build.stateOf(type).orElseThrow(), true));
+    return comparison;
+  }
+
+  /** Compares only the parameters of the updates and tasks that both have. */
+  static SchemaComparison ofCalls(Schema recorded, Schema build) {
+    SchemaComparison comparison =
+        new SchemaComparison(recorded.hasAllMarks() && build.hasAllMarks());
+    Map<String, StoredMethod> kept = build.methodsByPath();
+    recorded
+        .methodsByPath()
+        .forEach(
+            (path, old) -> {
+              if (kept.get(path) instanceof StoredMethod now) {
+                comparison.compareParameters(path, "a method", old.parameters(), now.parameters());
+              }
+            });
+    return comparison;
+  }
+
+  static SchemaComparison ofParameters(List<Parameter> old, List<Parameter> now) {
+    SchemaComparison comparison = new SchemaComparison(false);
+    comparison.compareParameters("", "a method", old, now);
     return comparison;
   }
 
@@ -469,6 +498,9 @@ final class SchemaComparison {
           name,
           "the %s %s of %s".formatted(kind, name, path),
           "An actor that still holds it refuses calls");
+      if (kind.equals("constant") && dropsToCount.contains(owner + "." + name)) {
+        constantsToCount.add(owner + "." + name);
+      }
       droppedConstants.add("%s may hold the %s %s, which was dropped".formatted(path, kind, name));
     } else {
       stranded(

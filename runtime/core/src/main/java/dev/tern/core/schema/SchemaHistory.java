@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
@@ -168,8 +169,14 @@ public record SchemaHistory(
    */
   public Map<String, Set<String>> dropsToCount(Schema build) {
     Map<String, Set<String>> byType = new TreeMap<>();
-    for (Schema.StoredType type : includes(build) ? List.<Schema.StoredType>of() : latest.types()) {
-      byType.put(type.name(), SchemaComparison.ofStates(type.name(), latest, build).dropsToCount());
+    if (includes(build)) {
+      return byType;
+    }
+    DroppedInCalls inCalls = new DroppedInCalls(latest, build);
+    for (String type : latest.typeNames()) {
+      Set<String> names = new TreeSet<>(inCalls.valuesSoughtAt(type));
+      names.addAll(SchemaComparison.ofStates(type, latest, build).dropsToCount());
+      byType.put(type, names);
     }
     byType.values().removeIf(Set::isEmpty);
     return byType;

@@ -49,6 +49,10 @@ record StepRecord(
 
   /** What the first run drew or read, and every later run takes over. */
   record Origin(long seed, long wallMs, int birthRegion) {
+    static Origin read(Input in) {
+      return new Origin(in.readLong(), in.readLong(), in.readVarInt());
+    }
+
     static Origin drawnBy(HostContext host) {
       return new Origin(
           host.loop().random().nextLong(),
@@ -79,7 +83,7 @@ record StepRecord(
 
   static StepRecord read(byte[] bytes, boolean isFirst, Shard shard, long ageS) {
     Input in = new Input(bytes);
-    Origin origin = isFirst ? new Origin(in.readLong(), in.readLong(), in.readVarInt()) : null;
+    Origin origin = isFirst ? Origin.read(in) : null;
     TaskStep step = TaskStep.read(in, shard.clockS(), ageS, shard.host().wallClocks().now());
     int marked = in.remaining() > 0 ? in.readByte() : Vintage.NO_HOLDS.ordinal();
     Send letter = (marked & HAS_LETTER) != 0 ? Send.read(in) : null;

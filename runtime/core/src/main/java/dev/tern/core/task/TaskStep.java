@@ -61,7 +61,7 @@ record TaskStep(
       return answer.equals(RETRACTION);
     }
 
-    private static Told read(Input in) {
+    static Told read(Input in) {
       int call = in.readVarInt();
       Answer answer = AnswerCodec.read(in);
       int flags = in.readVarInt();
