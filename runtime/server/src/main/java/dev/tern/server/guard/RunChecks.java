@@ -115,7 +115,7 @@ public final class RunChecks {
     };
   }
 
-  /** The same, for {@code handle}. */
+  /** The same, for {@link CompletableFuture#handle}. */
   public static <V, T extends Throwable, R> BiFunction<V, T, R> catching(
       BiFunction<V, T, R> handler) {
     return (value, thrown) -> {
