@@ -44,7 +44,7 @@ class StuckTasksIT {
               .orElseThrow()
               .substring(0, 16);
       assertThat(cluster.run("tasks drop " + id)).contains("dropped: 1");
-      assertThat(cluster.attempt("tasks drop " + id).output()).contains("No stuck task");
+      assertThat(cluster.attempt("tasks drop " + id).output()).contains("No unfinished task");
 
       cluster.local().nodes().forEach(node -> cluster.local().faults().kill(node.name()));
       Files.writeString(service, "up");
