@@ -135,10 +135,9 @@ final class BuildCheckTest {
 
   private static List<Path> hero(Path folder, String members) throws IOException {
     String hero =
-        "package built; import dev.tern.api.*; @Actor(Instances.SINGLE) public class Hero { @Update void earn() {} %s }";
-    Path source =
-        Files.writeString(
-            Files.createDirectory(folder).resolve("Hero.java"), hero.formatted(members));
+        "package built; import dev.tern.api.*; @Actor(Instances.SINGLE) public class Hero { @Update void earn() {} %s }"
+            .formatted(members);
+    Path source = Files.writeString(Files.createDirectory(folder).resolve("Hero.java"), hero);
     String[] arguments = {"-proc:full", "-d", folder.toString(), source.toString()};
     assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, arguments)).isZero();
     return List.of(folder);
