@@ -141,6 +141,10 @@ public final class CallerLeases {
       unrenewed.add(lease);
     }
     for (Lease lease : unrenewed) {
+      if (lease.behind && listening.since(lease.renewedAtMs) < PATIENCE_MS) {
+        // Its watchers whose shards have moved get as long as those here.
+        delays.note();
+      }
       lease.review();
       if (lease.silentMs(lease.renewedAtMs) > Await.FORGOTTEN_AFTER_MS) {
         List.copyOf(lease.watchers.values()).forEach(Leased::close);

@@ -25,6 +25,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** C9401: however slow gateways and hosts are, nobody leaves who answers his pings. */
 final class StarvedPresenceTest {
@@ -78,6 +79,28 @@ final class StarvedPresenceTest {
 
     for (int i = 0; i < INNS; i++) {
       assertThat(history(reader, i)).containsExactly("ana came", "bo came", "bo left");
+    }
+  }
+
+  /** Once it is known to be behind, its turns may be longer. */
+  @ParameterizedTest
+  @ValueSource(ints = {100, 2000, 4000})
+  void aShardsNewOwnerWaitsForAGatewayThatIsBehind(int intoTurnMs) {
+    SimRegion west = start("west");
+    SimClient reader = openInns(west);
+    SimClient gateway = west.connect(CallerSettings.defaults());
+    attend(gateway, "ana");
+    Loop loop = gateway.process().newLoop();
+    gateway.process().pause(3000);
+    world.runForMs(4000);
+    keepBusy(gateway.process(), loop, 13_000, world.millis() + STARVED_MS);
+    world.runForMs(intoTurnMs);
+
+    west.nodes().getLast().losePower();
+    world.runForMs(STARVED_MS + SETTLE_MS);
+
+    for (int i = 0; i < INNS; i++) {
+      assertThat(history(reader, i)).containsExactly("ana came");
     }
   }
 
