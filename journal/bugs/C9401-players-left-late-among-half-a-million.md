@@ -40,7 +40,7 @@ These are in steps of 4 s. All of those clusters served every call before the ki
 
 **Fix** Silence counts only while Tern listens.
 
-**Test** `StarvedPresenceTest`, of whose 24 seeds five fail without the fix, and `SocketPulseTest`.
+**Test** `StarvedPresenceTest`, of whose 24 seeds five failed without the fix, and `SocketPulseTest`.
 
 ## A handover was taken for an outage
 

@@ -9,6 +9,7 @@
 **Cause** Each client began a dial every 400 ms. Their handshakes waited in one queue, oldest first, which did not pass over those that had closed. The nodes' dials to each other waited there too, and timed out, so the store never started.
 
 **Fix** [Clients wait before TLS, and nodes do not](../handshakes.md). Each kind has its own threads. The gap between dials doubles while the peer takes them and does not answer (`DialBackoff`), and a dial that has been paid for gets longer.
+The region then served again after 40 s, and after 56 s with other work on its cores. Neither run had clients of an older release.
 
 **Cost** See [the design](../handshakes.md#dials).
 
