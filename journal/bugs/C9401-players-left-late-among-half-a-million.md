@@ -57,3 +57,9 @@ So `left` came up to 19 s after a close.
 
 A lane ended a session by the clock. If it was behind, it then made that session's last calls, which seated it again, and the room rightly showed him present. It now ends a session once it has made those calls.
 The report counts violations by kind, and says whether a player whose verdict never came had a socket. No rule has changed.
+
+## A sweep that failed was the last
+
+**Found by** A review of the code. `CallerLeases` cleared its flag after a sweep, so one exception would have kept a dead gateway's watches until a restart. No trigger is known.
+
+**Fix** The next sweep is scheduled first. **Test** `CallerLeasesTest`, which fails without that.

@@ -24,7 +24,7 @@ public final class WatcherDelays {
   /** It is not passed on, or two regions would keep each other's word fresh for ever. */
   private long abroadUntilMs;
 
-  WatcherDelays(Loop loop) {
+  public WatcherDelays(Loop loop) {
     this.loop = loop;
     this.listening = new ListeningClock(loop);
     this.hereUntilMs = loop.millis();
