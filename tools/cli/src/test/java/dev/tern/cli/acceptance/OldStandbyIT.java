@@ -9,16 +9,16 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * The last release died with standbys, a present player and results on their way to oregon. {@code
- * tests/old-data/standby} has the actors, and says how they were left.
+ * An earlier release died with standbys, a present player and results on their way to oregon.
+ * {@code tests/old-data/standby} has the actors, and says how they were left.
  */
 final class OldStandbyIT {
-  private static final int PORT = 3500;
+
   private static final int INNS = 20;
   private static final int TICKETS = 1200;
   private static final int ASKERS = 16;
@@ -26,14 +26,13 @@ final class OldStandbyIT {
   private final TestCluster cluster = new TestCluster(OldStandbyIT.class);
   @TempDir private Path old;
 
-  @BeforeEach
-  void putBackDisks() throws Exception {
+  private void putBackDisks(String archive, int port) throws Exception {
     OldData data = new OldData(old);
     Path actors = OldData.SOURCE.resolve("standby");
     Path app = data.compile(actors.resolve("Inn.java"), actors.resolve("Raffle.java"));
     // The cluster whose disks are thrown away needs no standbys.
     String shape = "--regions 3 --nodes 1 --groups 2 --no-standby --app " + app;
-    data.putBackDisks(cluster, "standby-7", shape, PORT);
+    data.putBackDisks(cluster, archive, shape, port);
   }
 
   @AfterEach
@@ -41,8 +40,11 @@ final class OldStandbyIT {
     cluster.close();
   }
 
-  @Test
-  void theDisksOpenWholeAndTheStandbyGoesOnFromWhereItWas() throws IOException {
+  @ParameterizedTest
+  @CsvSource({"standby-7,3500", "standby-8,3600"})
+  void theDisksOpenWholeAndTheStandbyGoesOnFromWhereItWas(String archive, int port)
+      throws Exception {
+    putBackDisks(archive, port);
     cluster.run("up");
     HttpEntrance oregon = cluster.http("oregon").getFirst();
     assertWhole(oregon);
