@@ -226,7 +226,8 @@ final class SafeguardsTest {
 
   private byte[] readCharter(String region) {
     Store store = storeOf(region);
-    Store.Mark mark = new Store.Mark(Store.SYSTEM_SHARD, fence(store), 0);
+    Store.Fence fence = fence(store);
+    Store.Mark mark = new Store.Mark(Store.SYSTEM_SHARD, fence.epoch(), fence.token(), 0);
     byte[] charter =
         this.<Optional<byte[]>>ask(done -> store.read(mark, CHARTER_KEY, done)).orElseThrow();
     drill.world.runForMs(5000); // The fence has deposed the coordinator.
@@ -238,7 +239,8 @@ final class SafeguardsTest {
     Output writes = new Output();
     Commit.addWrite(writes, Commit.Operation.PUT, CHARTER_KEY, charter, charter.length);
     Output commit = new Output();
-    Commit.addBatch(commit, Store.SYSTEM_SHARD, fence(store), 1, writes);
+    Store.Fence fence = fence(store);
+    Commit.addBatch(commit, Store.SYSTEM_SHARD, fence.epoch(), fence.token(), 1, writes);
     assertThat(this.<int[]>ask(done -> store.commit(0, new Commit(commit.toBytes()), done)))
         .isEmpty();
   }
@@ -247,8 +249,8 @@ final class SafeguardsTest {
     return drill.region(region).store().connect(drill.client(region).process());
   }
 
-  private long fence(Store store) {
-    return this.<Store.Fence>ask(done -> store.fence(Store.SYSTEM_SHARD, 0, done)).epoch();
+  private Store.Fence fence(Store store) {
+    return ask(done -> store.fence(Store.SYSTEM_SHARD, 0, done));
   }
 
   private <T> T ask(Consumer<Consumer<Result<T>>> request) {

@@ -22,6 +22,7 @@ final class SystemShard {
   private final PauseAwareClock clock;
   private final Store store;
   private long epoch;
+  private int token;
   private long sequence;
   private boolean closed;
   private boolean deposed;
@@ -62,13 +63,14 @@ final class SystemShard {
         done -> store.fence(Store.SYSTEM_SHARD, 0, done),
         granted -> {
           epoch = granted.epoch();
+          token = granted.token();
           checkedAtMs = clock.nowMs();
           load(opened);
         });
   }
 
   private void load(Consumer<CoordinatorRecord> opened) {
-    Store.Mark mark = new Store.Mark(Store.SYSTEM_SHARD, epoch, 0);
+    Store.Mark mark = new Store.Mark(Store.SYSTEM_SHARD, epoch, token, 0);
     this.<Optional<byte[]>>persist(
         done -> store.read(mark, CHARTER_KEY, done),
         value ->
@@ -122,7 +124,7 @@ final class SystemShard {
 
   private Commit commit(long number, Output writes) {
     Output bytes = new Output();
-    Commit.addBatch(bytes, Store.SYSTEM_SHARD, epoch, number, writes);
+    Commit.addBatch(bytes, Store.SYSTEM_SHARD, epoch, token, number, writes);
     return new Commit(bytes.toBytes());
   }
 

@@ -31,18 +31,17 @@ record ShardLoad(
       case Result.Ok<Store.Fence> _ when load.part().rows().isEmpty() ->
           answer.accept(new RecoveryResponse.Done());
       case Result.Ok<Store.Fence> it ->
-          host.store()
-              .commit(host.store().groupOf(shard), commitUnder(it.value().epoch()), this::end);
+          host.store().commit(host.store().groupOf(shard), commitUnder(it.value()), this::end);
     }
   }
 
-  private Commit commitUnder(long epoch) {
+  private Commit commitUnder(Store.Fence fence) {
     Output writes = new Output();
     for (Store.Entry row : load.part().rows()) {
       Commit.addWrite(writes, Commit.Operation.PUT, row.key(), row.value(), row.value().length);
     }
     Output batch = new Output();
-    Commit.addBatch(batch, shard, epoch, 1, writes);
+    Commit.addBatch(batch, shard, fence.epoch(), fence.token(), 1, writes);
     return new Commit(batch.toBytes());
   }
 

@@ -138,7 +138,7 @@ public final class CommitPipeline {
    */
   public void endAfterFenceCheck(Shard shard, Runnable ifCurrent) {
     Output check = new Output();
-    Commit.addBatch(check, shard.number(), shard.epoch(), 0, new Output());
+    Commit.addBatch(check, shard.number(), shard.epoch(), shard.token(), 0, new Output());
     host.store()
         .check(
             group,

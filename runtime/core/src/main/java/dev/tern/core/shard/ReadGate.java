@@ -185,7 +185,7 @@ final class ReadGate {
     packed.truncate(0);
     for (Shard shard : shards) {
       if (!shard.closed()) {
-        Commit.addBatch(packed, shard.number(), shard.epoch(), 0, noWrites);
+        Commit.addBatch(packed, shard.number(), shard.epoch(), shard.token(), 0, noWrites);
       }
     }
     List<Shard> checked = shards;

@@ -38,6 +38,7 @@ public final class Shard {
   private final PipelineChoice pipeline;
   private final int number;
   private final long epoch;
+  private final int token;
   private final Consumer<Shard> onLost;
   private final EpochLease lease;
   private final ShardClock clock;
@@ -80,6 +81,7 @@ public final class Shard {
     this.pipeline = new PipelineChoice(host.store(), number, pipelines);
     this.number = number;
     this.epoch = fence.epoch();
+    this.token = fence.token();
     this.onLost = onLost;
     this.lease = new EpochLease(host, number, this::touch);
     this.clock = new ShardClock(host.loop());
@@ -132,6 +134,11 @@ public final class Shard {
 
   public long epoch() {
     return epoch;
+  }
+
+  /** See {@link dev.tern.core.store.EpochToken}. */
+  public int token() {
+    return token;
   }
 
   /** How often its group has gone on from an older copy, by an operator's word. */
@@ -458,7 +465,7 @@ public final class Shard {
     boolean wrote = writes.size() > 0 && !closed;
     if (!closed) {
 
-      Commit.addBatch(commit, number, epoch, wrote ? ++sealedSequence : 0, writes);
+      Commit.addBatch(commit, number, epoch, token, wrote ? ++sealedSequence : 0, writes);
     }
     writes =
         writes.array().length > KEPT_BUFFER_BYTES
@@ -516,7 +523,7 @@ public final class Shard {
   }
 
   private Store.Mark mark() {
-    return new Store.Mark(number, epoch, confirmedSequence);
+    return new Store.Mark(number, epoch, token, confirmedSequence);
   }
 
   /**

@@ -26,7 +26,7 @@ public final class PrunedSpan {
 
   private record PrunedEntry(long position, byte[] head, List<PrunedBatch> batches) {}
 
-  private record PrunedBatch(int shard, long epoch, long sequence, List<Write> writes) {}
+  private record PrunedBatch(int shard, long epoch, int token, long sequence, List<Write> writes) {}
 
   /** It is kept while a row, or another write that is kept, is made of it. */
   private static final class Write {
@@ -45,12 +45,13 @@ public final class PrunedSpan {
   }
 
   /**
-   * Batches of one shard that follow each other in one epoch. A store skips stale, early and
+   * Batches of one shard that follow each other under one owner. A store skips stale, early and
    * repeated batches, but if it applies one of a chain, it applies the rest.
    */
   private static final class Chain {
     final Map<ByteBuffer, Write> latest = new HashMap<>();
     long epoch;
+    int token;
     long sequence;
   }
 
@@ -93,7 +94,8 @@ public final class PrunedSpan {
             Commit.addWrite(writes, write.operation, write.key, value, value.length);
           }
         }
-        Commit.addBatch(bytes, batch.shard(), batch.epoch(), batch.sequence(), writes);
+        Commit.addBatch(
+            bytes, batch.shard(), batch.epoch(), batch.token(), batch.sequence(), writes);
       }
       all.add(new ShippedEntry(entry.position(), needs, bytes.toBytes()));
     }
@@ -126,18 +128,19 @@ public final class PrunedSpan {
     }
 
     @Override
-    public boolean batch(int shard, long epoch, long sequence) {
+    public boolean batch(int shard, long epoch, int token, long sequence) {
       endBatch();
-      batches.add(new PrunedBatch(shard, epoch, sequence, new ArrayList<>(0)));
+      batches.add(new PrunedBatch(shard, epoch, token, sequence, new ArrayList<>(0)));
       keptBytes += PART_BYTES;
       if (sequence == 0) {
         return false; // It only checks its epoch.
       }
       chain = chains.computeIfAbsent(shard, _ -> new Chain());
-      if (epoch != chain.epoch || sequence != chain.sequence + 1) {
+      if (epoch != chain.epoch || token != chain.token || sequence != chain.sequence + 1) {
         chain.latest.clear();
       }
       chain.epoch = epoch;
+      chain.token = token;
       chain.sequence = sequence;
       staged = use(chain.latest.get(STAGING_KEY));
       return true;

@@ -48,7 +48,7 @@ public record Commit(byte[] bytes, boolean unhurried) {
   /** Walks a commit without copying it. */
   public interface Visitor {
     /** Starts a batch, and returns whether to visit its writes. */
-    boolean batch(int shard, long epoch, long sequence);
+    boolean batch(int shard, long epoch, int token, long sequence);
 
     /** One write, whose key and value lie in {@code bytes}. Later writes of a key win. */
     void write(
@@ -62,9 +62,15 @@ public record Commit(byte[] bytes, boolean unhurried) {
   }
 
   /** Adds a batch to a commit's bytes. */
-  public static void addBatch(Output commit, int shard, long epoch, long sequence, Output writes) {
-    commit.writeVarLong(shard).writeVarLong(epoch).writeVarLong(sequence);
+  public static void addBatch(
+      Output commit, int shard, long epoch, int token, long sequence, Output writes) {
+    EpochToken.write(commit, shard, token).writeVarLong(epoch).writeVarLong(sequence);
     commit.writeBytes(writes.array(), 0, writes.size());
+  }
+
+  /** Adds one that bears no token. It is stale under any epoch that a {@link Store} grants. */
+  public static void addBatch(Output commit, int shard, long epoch, long sequence, Output writes) {
+    addBatch(commit, shard, epoch, EpochToken.NONE, sequence, writes);
   }
 
   /** Deals the batches out by their shards, and leaves out those whose part is negative. */
@@ -95,11 +101,12 @@ public record Commit(byte[] bytes, boolean unhurried) {
 
   /** Returns its shard. */
   private static int skipBatch(Input in) {
-    int shard = in.readVarInt();
+    int head = in.readVarInt();
+    EpochToken.read(head, in);
     in.readVarLong();
     in.readVarLong();
     in.skip(in.readCount());
-    return shard;
+    return EpochToken.shardOf(head);
   }
 
   public void accept(Visitor visitor) {
@@ -110,7 +117,10 @@ public record Commit(byte[] bytes, boolean unhurried) {
   public static void accept(Input in, Visitor visitor) {
     byte[] bytes = in.array();
     while (in.remaining() > 0) {
-      boolean wanted = visitor.batch(in.readVarInt(), in.readVarLong(), in.readVarLong());
+      int head = in.readVarInt();
+      int token = EpochToken.read(head, in);
+      boolean wanted =
+          visitor.batch(EpochToken.shardOf(head), in.readVarLong(), token, in.readVarLong());
       Input writes = in.readSlice();
       while (wanted && writes.remaining() > 0) {
         Operation operation = writes.readEnum(OPERATIONS);

@@ -55,11 +55,16 @@ public interface Store {
    * @param coldStart the random id of the group's latest cold start. Whenever a group may have lost
    *     a commit, it ends every epoch and takes a new id before it answers again. So two fences
    *     with the same id show that it has kept all that it confirmed between them.
+   * @param token the {@link EpochToken} that each batch and read of the epoch must bear
    */
-  record Fence(long epoch, long coldStart) {}
+  record Fence(long epoch, long coldStart, int token) {
+    public Fence(long epoch, long coldStart) {
+      this(epoch, coldStart, EpochToken.NONE);
+    }
+  }
 
   /** A view of a shard that includes the epoch's batches up to {@code sequence}. */
-  record Mark(int shard, long epoch, long sequence) {}
+  record Mark(int shard, long epoch, int token, long sequence) {}
 
   record Entry(byte[] key, byte[] value) {
     public static Entry read(Input in) {
@@ -143,7 +148,8 @@ public interface Store {
 
   /**
    * Durably raises the shard's epoch and answers with it, or with {@link #DECLINED} if a higher
-   * assignment has fenced it. No epoch is granted twice, and none is 0.
+   * assignment has fenced it. No epoch is 0. One is granted twice only by a store that has gone
+   * back, and then with another token.
    */
   void fence(int shard, long assignment, Consumer<Result<Fence>> done);
 
@@ -165,10 +171,10 @@ public interface Store {
   }
 
   /**
-   * Applies each batch of the commit atomically, if its epoch is the shard's and its sequence is
-   * the epoch's next, counting from 1. A repeated batch is skipped. A batch that comes too early is
-   * not applied and fails the commit. Answers, once all is durable, with the shards whose epoch was
-   * stale.
+   * Applies each batch of the commit atomically, if its epoch and token are the shard's and its
+   * sequence is the epoch's next, counting from 1. A repeated batch is skipped. A batch that comes
+   * too early is not applied and fails the commit. Answers, once all is durable, with the shards
+   * whose epoch was stale, as one with another token is.
    */
   void commit(int group, Commit commit, Consumer<Result<int[]>> done);
 
@@ -178,7 +184,10 @@ public interface Store {
    */
   void check(int group, Commit commit, Consumer<Result<int[]>> done);
 
-  /** Reads a key at or after the mark. Fails if the view at hand is of a later epoch. */
+  /**
+   * Reads a key at or after the mark. Fails if the view at hand is of a later epoch, or of another
+   * token.
+   */
   void read(Mark mark, byte[] key, Consumer<Result<Optional<byte[]>>> done);
 
   /**

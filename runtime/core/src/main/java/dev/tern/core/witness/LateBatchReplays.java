@@ -189,7 +189,12 @@ final class LateBatchReplays {
       }
       Output commit = new Output();
       Commit.addBatch(
-          commit, end.shard(), end.epoch(), sequence + 1, new Output().writeRaw(next.writes()));
+          commit,
+          end.shard(),
+          end.epoch(),
+          end.token(),
+          sequence + 1,
+          new Output().writeRaw(next.writes()));
       store.commit(
           store.groupOf(end.shard()),
           new Commit(commit.toBytes()),

@@ -11,6 +11,7 @@ import dev.tern.core.port.Loop;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.WitnessWait;
 import dev.tern.core.store.Commit;
+import dev.tern.core.store.EpochToken;
 import dev.tern.core.store.LogVector;
 import dev.tern.core.store.Shipping;
 import dev.tern.core.store.Store;
@@ -85,11 +86,14 @@ final class StoredMarkRounds {
     Output stored = new Output();
     Output batches = new Output(commit.bytes().length + 64);
     for (Input in = new Input(commit.bytes()); in.remaining() > 0; ) {
-      int number = in.readVarInt();
+      int head = in.readVarInt();
+      int number = EpochToken.shardOf(head);
+      int token = EpochToken.read(head, in);
       long epoch = in.readVarLong();
       long sequence = in.readVarLong();
       Input writes = in.readSlice();
       if (exchange.trustedHistory(number, epoch) instanceof CommitHistory history
+          && history.shard().token() == token
           && history.before(sequence) instanceof CommitMark previous) {
         CommitMark mark = history.through(sequence);
         marks.add(new Told(history.shard(), mark));

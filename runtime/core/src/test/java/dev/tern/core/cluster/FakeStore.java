@@ -71,7 +71,7 @@ final class FakeStore {
     commit.accept(
         new Commit.Visitor() {
           @Override
-          public boolean batch(int shard, long epoch, long number) {
+          public boolean batch(int shard, long epoch, int token, long number) {
             if (epoch != epochs[shard]) {
               stale.add(shard);
               return false;

@@ -5,14 +5,14 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** What a batch says before its writes. */
-record BatchHeader(int shard, long epoch, long sequence) {
+record BatchHeader(int shard, long epoch, int token, long sequence) {
   static List<BatchHeader> allOf(Commit commit) {
     List<BatchHeader> heads = new ArrayList<>();
     commit.accept(
         new Commit.Visitor() {
           @Override
-          public boolean batch(int shard, long epoch, long sequence) {
-            heads.add(new BatchHeader(shard, epoch, sequence));
+          public boolean batch(int shard, long epoch, int token, long sequence) {
+            heads.add(new BatchHeader(shard, epoch, token, sequence));
             return false;
           }
 

@@ -109,7 +109,7 @@ final class ConnectionWorker<Q, A> implements AutoCloseable {
         if (!(database.get() instanceof PostgresDatabase known)) {
           throw new SQLException("this node does not know its region's store yet");
         }
-        connection = known.connect(lastPid);
+        connection = known.connectToServe(lastPid);
         lastPid = connection.unwrap(PGConnection.class).getBackendPID();
       }
       work.serve(connection, round);

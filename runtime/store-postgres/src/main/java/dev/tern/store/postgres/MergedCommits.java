@@ -24,19 +24,21 @@ import java.util.stream.Stream;
 final class MergedCommits {
   private static final int MOST_BYTES = 4 << 20;
   private static final String COMMIT =
-      "SELECT * FROM commit_batches(?, ?, ?, ?, ?, ?, ?, ?) WHERE " + PostgresDatabase.STILL_FIT;
+      "SELECT * FROM commit_batches(?, ?, ?, ?, ?, ?, ?, ?, ?) WHERE " + PostgresDatabase.STILL_FIT;
 
   /** One shard's batches {@code first} to {@code last}, or with both 0 only a check. */
   private static final class Run {
     final int shard;
     final long epoch;
+    final int token;
     final Map<byte[], Write> writes = new TreeMap<>(Arrays::compareUnsigned);
     long first;
     long last;
 
-    Run(int shard, long epoch) {
+    Run(int shard, long epoch, int token) {
       this.shard = shard;
       this.epoch = epoch;
+      this.token = token;
     }
   }
 
@@ -70,6 +72,7 @@ final class MergedCommits {
                 head ->
                     !(runs.get(head.shard()) instanceof Run run)
                         || (run.epoch == head.epoch()
+                            && run.token == head.token()
                             && (head.sequence() == 0
                                 || run.last == 0
                                 || head.sequence() == run.last + 1)));
@@ -83,8 +86,8 @@ final class MergedCommits {
           private Map<byte[], Write> writes = Map.of();
 
           @Override
-          public boolean batch(int shard, long epoch, long sequence) {
-            Run run = runs.computeIfAbsent(shard, _ -> new Run(shard, epoch));
+          public boolean batch(int shard, long epoch, int token, long sequence) {
+            Run run = runs.computeIfAbsent(shard, _ -> new Run(shard, epoch, token));
             run.first = run.first == 0 ? sequence : run.first;
             run.last = Math.max(run.last, sequence);
             writes = run.writes;
@@ -185,12 +188,13 @@ final class MergedCommits {
     }
     call.setObject(1, runs.values().stream().mapToInt(run -> run.shard).toArray());
     call.setObject(2, ofEachRun(run -> run.epoch));
-    call.setObject(3, ofEachRun(run -> run.first));
-    call.setObject(4, ofEachRun(run -> run.last));
-    call.setObject(5, shards);
-    call.setObject(6, operations);
-    call.setArray(7, call.getConnection().createArrayOf("bytea", keys));
-    call.setArray(8, call.getConnection().createArrayOf("bytea", values));
+    call.setObject(3, runs.values().stream().mapToInt(run -> run.token).toArray());
+    call.setObject(4, ofEachRun(run -> run.first));
+    call.setObject(5, ofEachRun(run -> run.last));
+    call.setObject(6, shards);
+    call.setObject(7, operations);
+    call.setArray(8, call.getConnection().createArrayOf("bytea", keys));
+    call.setArray(9, call.getConnection().createArrayOf("bytea", values));
   }
 
   private long[] ofEachRun(ToLongFunction<Run> field) {

@@ -56,6 +56,9 @@ public record PostgresDatabase(String url, String schema, String identity, boole
       FROM pg_roles, pg_database d
       WHERE rolname = session_user AND datname = current_database()""";
 
+  private static final String TOKEN_COLUMNS =
+      "SELECT count(*) FROM pg_attribute WHERE attrelid = 'shards'::regclass AND attname = 'token'";
+
   /** Seconds of silence after which a server is given up, and the URL is tried afresh. */
   private static final String SILENCE_S = "10";
 
@@ -78,15 +81,16 @@ public record PostgresDatabase(String url, String schema, String identity, boole
         Statement sql = connection.createStatement()) {
       requireStandbyIf(needsStandby, sql);
       connection.setAutoCommit(false);
-      sql.execute("SELECT pg_advisory_xact_lock(" + schema.hashCode() + ")");
+      lock(sql, schema);
       if (value(sql, "SELECT to_regclass('identity') IS NULL").equals("t")) {
         if (value(sql, "SELECT current_schema() IS NULL").equals("t")) {
           sql.execute("CREATE SCHEMA " + quoted(schema));
         }
-        sql.execute(script());
+        sql.execute(script("schema.sql"));
         sql.execute("INSERT INTO shards SELECT generate_series(0, " + Store.SYSTEM_SHARD + ")");
       }
       requireUnused(sql, schema);
+      addTokensIfLacking(sql);
       // The lock waits for a first fence that is under way. It would stall a store that is in use.
       sql.execute("LOCK TABLE identity");
       requireUnused(sql, schema);
@@ -96,6 +100,41 @@ public record PostgresDatabase(String url, String schema, String identity, boole
       String identity = value(sql, "SELECT id FROM identity");
       connection.commit();
       return new PostgresDatabase(url, schema, identity, needsStandby);
+    }
+  }
+
+  /** Until its transaction ends, no other node makes or changes the schema's tables. */
+  private static void lock(Statement sql, String schema) throws SQLException {
+    sql.execute("SELECT pg_advisory_xact_lock(" + schema.hashCode() + ")");
+  }
+
+  private static boolean lacksTokens(Statement sql) throws SQLException {
+    return value(sql, TOKEN_COLUMNS).equals("0");
+  }
+
+  private static void addTokensIfLacking(Statement sql) throws SQLException {
+    if (lacksTokens(sql)) {
+      sql.execute(script("owners.sql"));
+    }
+  }
+
+  /**
+   * As {@link #connect}, for a host. It brings the tables of an earlier release up to date, in one
+   * transaction. Each connection looks, since a failover may bring back tables from before that.
+   */
+  Connection connectToServe(int replacedPid) throws SQLException {
+    Connection connection = connect(replacedPid);
+    try (Statement sql = connection.createStatement()) {
+      if (lacksTokens(sql)) {
+        connection.setAutoCommit(false);
+        lock(sql, schema);
+        addTokensIfLacking(sql);
+        connection.setAutoCommit(true);
+      }
+      return connection;
+    } catch (SQLException e) {
+      connection.close();
+      throw e;
     }
   }
 
@@ -246,9 +285,9 @@ public record PostgresDatabase(String url, String schema, String identity, boole
     }
   }
 
-  private static String script() {
+  private static String script(String name) {
     try (InputStream in =
-        Objects.requireNonNull(PostgresDatabase.class.getResourceAsStream("schema.sql"))) {
+        Objects.requireNonNull(PostgresDatabase.class.getResourceAsStream(name))) {
       return new String(in.readAllBytes(), UTF_8);
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -26,12 +26,13 @@ final class PostgresReads {
   private static final String OTHER_VIEW = "the database is not at the mark's epoch and sequence";
 
   private static final String CHECK =
-      "SELECT shard, epoch FROM shards WHERE shard = ANY (?) AND " + PostgresDatabase.STILL_FIT;
+      "SELECT shard, epoch, token FROM shards WHERE shard = ANY (?) AND "
+          + PostgresDatabase.STILL_FIT;
 
   private static final String READ =
       """
-      SELECT epoch, sequence, CASE WHEN fits THEN value END, fits FROM (
-        SELECT r.place, s.epoch, s.sequence, e.value,
+      SELECT epoch, sequence, CASE WHEN fits THEN value END, fits, token FROM (
+        SELECT r.place, s.epoch, s.sequence, s.token, e.value,
           coalesce(length(e.value) <= %d OR sum(length(e.value)) OVER (
             ORDER BY r.place ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING) < %d, true) AS fits
         FROM unnest(?, ?) WITH ORDINALITY r (shard, key, place) JOIN shards s USING (shard)
@@ -43,7 +44,7 @@ final class PostgresReads {
 
   private static final String SCAN =
       """
-      SELECT s.epoch, s.sequence, page.key, page.value FROM shards s LEFT JOIN LATERAL (
+      SELECT s.epoch, s.sequence, page.key, page.value, s.token FROM shards s LEFT JOIN LATERAL (
         SELECT key, value, sum(length(key) + length(value)) OVER (
           ORDER BY key ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING) AS before
         FROM entries e WHERE e.shard = s.shard AND key >= ? AND key < ? ORDER BY key LIMIT ?
@@ -55,32 +56,34 @@ final class PostgresReads {
 
   record Scan(Mark mark, byte[] from, byte[] to, int maxBytes) {}
 
+  private record Owner(long epoch, int token) {}
+
   private PostgresReads() {}
 
   static void check(Connection connection, List<PostgresRequest<Commit, int[]>> round)
       throws SQLException {
     List<List<BatchHeader>> heads =
         round.stream().map(it -> BatchHeader.allOf(it.question)).toList();
-    Map<Integer, Long> epochs = new HashMap<>();
+    Map<Integer, Owner> owners = new HashMap<>();
     try (PreparedStatement query = connection.prepareStatement(CHECK)) {
       query.setObject(
           1,
           heads.stream().flatMap(List::stream).mapToInt(BatchHeader::shard).distinct().toArray());
       try (ResultSet rows = query.executeQuery()) {
         while (rows.next()) {
-          epochs.put(rows.getInt(1), rows.getLong(2));
+          owners.put(rows.getInt(1), new Owner(rows.getLong(2), rows.getInt(3)));
         }
       }
     }
     for (int i = 0; i < round.size(); i++) {
-      if (heads.get(i).stream().anyMatch(it -> epochs.get(it.shard()) < it.epoch())) {
+      if (heads.get(i).stream().anyMatch(it -> owners.get(it.shard()).epoch() < it.epoch())) {
         round.get(i).fail("the database has lost an epoch that it granted");
       } else {
         round
             .get(i)
             .succeed(
                 heads.get(i).stream()
-                    .filter(it -> epochs.get(it.shard()) > it.epoch())
+                    .filter(it -> !owners.get(it.shard()).equals(new Owner(it.epoch(), it.token())))
                     .mapToInt(BatchHeader::shard)
                     .toArray());
       }
@@ -158,6 +161,8 @@ final class PostgresReads {
   }
 
   private static boolean isAt(ResultSet row, Mark mark) throws SQLException {
-    return row.getLong(1) == mark.epoch() && row.getLong(2) >= mark.sequence();
+    return row.getLong(1) == mark.epoch()
+        && row.getInt(5) == mark.token()
+        && row.getLong(2) >= mark.sequence();
   }
 }

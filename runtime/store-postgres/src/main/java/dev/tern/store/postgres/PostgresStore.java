@@ -4,6 +4,7 @@ import dev.tern.core.port.Loop;
 import dev.tern.core.port.Result;
 import dev.tern.core.store.Commit;
 import dev.tern.core.store.Cuts;
+import dev.tern.core.store.EpochToken;
 import dev.tern.core.store.Store;
 import dev.tern.store.postgres.PostgresReads.Read;
 import dev.tern.store.postgres.PostgresReads.Scan;
@@ -27,7 +28,7 @@ public final class PostgresStore implements Store, AutoCloseable {
   public static final int MOST_CONNECTIONS = 5;
 
   private static final String FENCE =
-      "SELECT * FROM fence(?, ?) WHERE " + PostgresDatabase.STILL_FIT;
+      "SELECT * FROM fence(?, ?, ?) WHERE " + PostgresDatabase.STILL_FIT;
 
   private static final String SKIP_EPOCHS =
       "UPDATE shards SET epoch = ? WHERE shard = ? AND epoch < ? AND assignment = 0 AND "
@@ -36,7 +37,7 @@ public final class PostgresStore implements Store, AutoCloseable {
   /**
    * @param above an epoch to skip to first, or 0
    */
-  private record Takeover(int shard, long assignment, long above) {}
+  private record Takeover(int shard, long assignment, long above, int token) {}
 
   private final Loop loop;
   private final ConnectionWorker<Takeover, Fence> fences;
@@ -80,12 +81,17 @@ public final class PostgresStore implements Store, AutoCloseable {
 
   @Override
   public void fence(int shard, long assignment, Consumer<Result<Fence>> done) {
-    fences.add(new PostgresRequest<>(loop, new Takeover(shard, assignment, 0), done));
+    fence(shard, assignment, 0, done);
   }
 
   @Override
   public void fenceAbove(int shard, long epoch, Consumer<Result<Fence>> done) {
-    fences.add(new PostgresRequest<>(loop, new Takeover(shard, 0, epoch), done));
+    fence(shard, 0, epoch, done);
+  }
+
+  private void fence(int shard, long assignment, long above, Consumer<Result<Fence>> done) {
+    Takeover takeover = new Takeover(shard, assignment, above, EpochToken.draw(loop.random()));
+    fences.add(new PostgresRequest<>(loop, takeover, done));
   }
 
   @Override
@@ -139,7 +145,10 @@ public final class PostgresStore implements Store, AutoCloseable {
         grant(connection, firsts.values().stream().map(it -> it.question).toList());
     firsts.forEach(
         (shard, request) ->
-            request.succeed(new Fence(epochs.getOrDefault(shard, DECLINED), NO_COLD_START)));
+            request.succeed(
+                epochs.get(shard) instanceof Long epoch
+                    ? new Fence(epoch, NO_COLD_START, request.question.token())
+                    : new Fence(DECLINED, NO_COLD_START)));
   }
 
   private static Map<Integer, Long> grant(Connection connection, List<Takeover> fences)
@@ -153,6 +162,7 @@ public final class PostgresStore implements Store, AutoCloseable {
     try (PreparedStatement call = connection.prepareStatement(FENCE)) {
       call.setObject(1, fences.stream().mapToInt(Takeover::shard).toArray());
       call.setObject(2, fences.stream().mapToLong(Takeover::assignment).toArray());
+      call.setObject(3, fences.stream().mapToInt(Takeover::token).toArray());
       try (ResultSet rows = call.executeQuery()) {
         requireNoWarning(call, rows);
         while (rows.next()) {

@@ -30,6 +30,7 @@ final class CatchUpBenchmark {
   private static final int LASTING_VALUE_BYTES = 1000;
 
   private final Rig rig;
+  private final int[] tokens = new int[Limits.SHARDS];
   private final Rig.Caller caller;
   private final byte[] page;
   private final AtomicLong confirmed = new AtomicLong();
@@ -65,7 +66,10 @@ final class CatchUpBenchmark {
   private void load(int megabytes) {
     for (int shard = 0; shard <= Math.min(megabytes, Limits.SHARDS - 1); shard++) {
       int fenced = shard;
-      caller.<Store.Fence>call((adapters, done) -> adapters.store().fence(fenced, 1, done));
+      tokens[shard] =
+          caller
+              .<Store.Fence>call((adapters, done) -> adapters.store().fence(fenced, 1, done))
+              .token();
     }
     for (int megabyte = 0; megabyte < megabytes; megabyte++) {
       Output writes = new Output();
@@ -127,9 +131,9 @@ final class CatchUpBenchmark {
     return rig.store(node).health().get(GROUP);
   }
 
-  private static Commit commit(int shard, long sequence, Output writes) {
+  private Commit commit(int shard, long sequence, Output writes) {
     Output commit = new Output(writes.size() + 32);
-    Commit.addBatch(commit, shard, 1, sequence, writes);
+    Commit.addBatch(commit, shard, 1, tokens[shard], sequence, writes);
     return new Commit(commit.toBytes());
   }
 

@@ -166,7 +166,7 @@ class FoundingIT {
     Rig.Caller caller = rig.caller(nodes, 1);
     Node gone = nodes.getFirst();
     List<Node> two = nodes.subList(1, 3);
-    long before = fence(caller);
+    Store.Fence before = fence(caller);
     nodes.forEach(rig::stop);
     two.forEach(rig::restart);
 
@@ -177,8 +177,8 @@ class FoundingIT {
           return rig.serving("shards-0").size() == 2;
         });
 
-    long fresh = fence(caller);
-    assertThat(fresh).isGreaterThan(before).isLessThan(Store.EPOCHS_BETWEEN_LOSSES);
+    Store.Fence fresh = fence(caller);
+    assertThat(fresh.epoch()).isGreaterThan(before.epoch()).isLessThan(Store.EPOCHS_BETWEEN_LOSSES);
     assertThat(stale(caller, before)).containsExactly(1);
 
     rig.restart(gone);
@@ -186,15 +186,15 @@ class FoundingIT {
     assertThat(stale(caller, fresh)).isEmpty();
   }
 
-  private static int[] stale(Rig.Caller caller, long epoch) {
+  private static int[] stale(Rig.Caller caller, Store.Fence fence) {
     Output batch = new Output();
-    Commit.addBatch(batch, 1, epoch, 0, new Output(0));
+    Commit.addBatch(batch, 1, fence.epoch(), fence.token(), 0, new Output(0));
     Commit check = new Commit(batch.toBytes());
     return caller.call((adapters, done) -> adapters.store().check(0, check, done));
   }
 
-  private static long fence(Rig.Caller caller) {
-    return caller.<Store.Fence>call((adapters, done) -> adapters.store().fence(1, 1, done)).epoch();
+  private static Store.Fence fence(Rig.Caller caller) {
+    return caller.call((adapters, done) -> adapters.store().fence(1, 1, done));
   }
 
   private StoreIdentity foundAll() {

@@ -44,7 +44,8 @@ final class Owner {
     for (int i = 0; i < batches; i++) {
       int key = ++sequence % KEYS;
       String value = sequence + ".".repeat(bytesEach);
-      Batch batch = new Batch(shard, fence.epoch(), sequence).append("k" + key, value);
+      Batch batch =
+          new Batch(shard, fence.epoch(), sequence).bearing(fence.token()).append("k" + key, value);
       int[] stale =
           caller.call(
               (adapters, done) -> {
@@ -69,7 +70,7 @@ final class Owner {
 
   /** Asserts that the reader finds all that was confirmed, once each and in order. */
   void verify(Rig.Caller reader) {
-    Mark mark = new Mark(shard, fence.epoch(), sequence);
+    Mark mark = new Mark(shard, fence.epoch(), fence.token(), sequence);
     for (int key = 0; key < KEYS; key++) {
       byte[] name = Batch.bytes("k" + key);
       Optional<byte[]> value =

@@ -45,6 +45,7 @@ final class StoreBenchmark {
   private final SplittableRandom random = new SplittableRandom(1);
   private final byte[] value = new byte[300];
   private final long[] sequences = new long[Limits.SHARDS];
+  private final int[] tokens = new int[Limits.SHARDS];
   private int claimed;
   private int failures;
 
@@ -75,7 +76,8 @@ final class StoreBenchmark {
   private void run(String name, int seconds) {
     for (int next = 0; next < Limits.SHARDS; next++) {
       int shard = next;
-      caller.<Store.Fence>call((adapters, done) -> store.fence(shard, 1, done));
+      tokens[shard] =
+          caller.<Store.Fence>call((adapters, done) -> store.fence(shard, 1, done)).token();
     }
     measure(name + " writes", 240, seconds, done -> store.commit(0, commit(240), done::accept));
     measure(name + " reads", 200, 5, done -> repeat(200, done, this::read));
@@ -91,14 +93,16 @@ final class StoreBenchmark {
       Commit.addWrite(batch, Commit.Operation.PUT, name(key), value, value.length);
     }
     Output commit = new Output(writes * 400);
-    batches.forEach((shard, batch) -> Commit.addBatch(commit, shard, 1, ++sequences[shard], batch));
+    batches.forEach(
+        (shard, batch) ->
+            Commit.addBatch(commit, shard, 1, tokens[shard], ++sequences[shard], batch));
     return new Commit(commit.toBytes());
   }
 
   private void read(Consumer<Result<?>> done) {
     int key = random.nextInt(KEYS);
     int shard = key % Limits.SHARDS;
-    store.read(new Mark(shard, 1, sequences[shard]), name(key), done::accept);
+    store.read(new Mark(shard, 1, tokens[shard], sequences[shard]), name(key), done::accept);
   }
 
   private void claim(Consumer<Result<?>> done) {

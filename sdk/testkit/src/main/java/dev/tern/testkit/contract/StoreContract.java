@@ -1,25 +1,30 @@
 package dev.tern.testkit.contract;
 
 import static dev.tern.testkit.contract.Batch.bytes;
-import static dev.tern.testkit.contract.Batch.commitOf;
 import static dev.tern.testkit.contract.Batch.text;
 import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.tern.core.Limits;
 import dev.tern.core.port.Result;
 import dev.tern.core.store.Commit;
 import dev.tern.core.store.Cuts;
+import dev.tern.core.store.EpochToken;
 import dev.tern.core.store.Store;
 import dev.tern.core.store.Store.Mark;
 import dev.tern.core.store.Store.Page;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -42,6 +47,9 @@ public abstract class StoreContract {
 
   private final int shard = NEXT_SHARD.getAndAdd(2) % Limits.SHARDS;
   private final int neighbour = shard + 1;
+
+  /** By shard and epoch. A test's batches and reads bear these, unless it says otherwise. */
+  private final Map<List<Long>, Integer> tokens = new ConcurrentHashMap<>();
 
   /**
    * Runs {@code calls} in one turn of the store's loop, and returns once {@code answered} is
@@ -77,7 +85,8 @@ public abstract class StoreContract {
   @Test
   public void endsEveryEpochAtAColdStartAndOnlyThenTakesANewId() {
     long id = grant(shard, 1).coldStart();
-    assertEquals(new Store.Fence(2, id), grant(shard, 1));
+    Store.Fence second = grant(shard, 1);
+    assertEquals(new Store.Fence(2, id, second.token()), second);
     assertArrayEquals(NONE, ok(commit(new Batch(shard, 2, 1).put("k", "v"))));
 
     if (!startCold()) {
@@ -95,7 +104,7 @@ public abstract class StoreContract {
     Store.Fence next = grant(shard, 1);
     assertEquals(3, next.epoch());
     assertEquals(3, LongStream.of(Store.NO_COLD_START, id, next.coldStart()).distinct().count());
-    assertEquals(Optional.of("v"), read(new Store.Mark(shard, 3, 0), "k"));
+    assertEquals(Optional.of("v"), read(mark(shard, 3, 0), "k"));
   }
 
   @Test
@@ -107,7 +116,7 @@ public abstract class StoreContract {
     }
 
     Mark end = fenceUnlessEnded().orElseThrow();
-    assertEquals(new Mark(shard, 1, Store.ENDED + 1), end);
+    assertEquals(mark(shard, 1, Store.ENDED + 1), end);
     assertEquals(Optional.of("a"), read(end, "k"));
     for (int repeat = 0; repeat < 2; repeat++) {
       assertArrayEquals(NONE, ok(commit(new Batch(shard, 1, end.sequence() + 1).append("k", "b"))));
@@ -115,7 +124,7 @@ public abstract class StoreContract {
     assertEquals(2, fence(shard, 1));
     assertArrayEquals(
         new int[] {shard}, ok(commit(new Batch(shard, 1, end.sequence() + 2).append("k", "c"))));
-    assertEquals(Optional.of("ab"), read(new Mark(shard, 2, 0), "k"));
+    assertEquals(Optional.of("ab"), read(mark(shard, 2, 0), "k"));
   }
 
   /** Empty if it was granted an epoch. */
@@ -128,8 +137,10 @@ public abstract class StoreContract {
                 1,
                 end -> ended.complete(Optional.of(end)),
                 result -> {
-                  if (result instanceof Result.Failed<Store.Fence>(String reason, _)) {
-                    ended.completeExceptionally(new AssertionError(reason));
+                  switch (result) {
+                    case Result.Ok<Store.Fence>(Store.Fence fence) -> noted(shard, fence);
+                    case Result.Failed<Store.Fence>(String reason, _) ->
+                        ended.completeExceptionally(new AssertionError(reason));
                   }
                   ended.complete(Optional.empty());
                 }),
@@ -152,13 +163,13 @@ public abstract class StoreContract {
     assertArrayEquals(NONE, ok(commit(new Batch(shard, 502, 1).put("k", "v"))));
     assertEquals(503, fence(shard, 1));
     assertEquals(Store.DECLINED, fenceAbove(900));
-    assertEquals(Optional.of("v"), read(new Store.Mark(shard, 503, 0), "k"));
+    assertEquals(Optional.of("v"), read(mark(shard, 503, 0), "k"));
     assertEquals(1, fence(neighbour, 1));
   }
 
   private long fenceAbove(long epoch) {
     Call<Store.Fence> fence = (store, done) -> store.fenceAbove(shard, epoch, done);
-    return ok(call(fence)).epoch();
+    return noted(shard, ok(call(fence))).epoch();
   }
 
   @Test
@@ -168,7 +179,7 @@ public abstract class StoreContract {
     ok(commit(new Batch(shard, 1, 2).append("a", "2").delete("b").delete("c").append("c", "3")));
     ok(commit(new Batch(shard, 1, 3).append("d", "4").append("e", "5").put("e", "6").delete("f")));
 
-    Mark mark = new Mark(shard, 1, 3);
+    Mark mark = mark(shard, 1, 3);
     assertEquals(
         List.of("a=12", "c=3", "d=4", "e=6", "empty="), rows(scan(mark, "", "z", BIG_PAGE)));
     assertEquals(Optional.of("12"), read(mark, "a"));
@@ -196,8 +207,8 @@ public abstract class StoreContract {
     ok(commit(save));
 
     assertEquals(
-        List.of("k=0123", staging + "=next"), rows(scan(new Mark(shard, 1, 3), "", "z", BIG_PAGE)));
-    assertEquals(List.of("k=n"), rows(scan(new Mark(neighbour, 1, 2), "", "z", BIG_PAGE)));
+        List.of("k=0123", staging + "=next"), rows(scan(mark(shard, 1, 3), "", "z", BIG_PAGE)));
+    assertEquals(List.of("k=n"), rows(scan(mark(neighbour, 1, 2), "", "z", BIG_PAGE)));
   }
 
   @Test
@@ -208,7 +219,7 @@ public abstract class StoreContract {
     ok(commit(new Batch(shard, 1, 2).append("log", "y")));
 
     assertArrayEquals(NONE, ok(commit(first)));
-    assertEquals(Optional.of("xy"), read(new Mark(shard, 1, 2), "log"));
+    assertEquals(Optional.of("xy"), read(mark(shard, 1, 2), "log"));
   }
 
   @Test
@@ -219,7 +230,7 @@ public abstract class StoreContract {
     assertEquals(new Result.Failed<>(Store.TOO_EARLY), commit(second));
     ok(commit(new Batch(shard, 1, 1).append("log", "1")));
     ok(commit(second));
-    assertEquals(Optional.of("12"), read(new Mark(shard, 1, 2), "log"));
+    assertEquals(Optional.of("12"), read(mark(shard, 1, 2), "log"));
   }
 
   @Test
@@ -232,8 +243,52 @@ public abstract class StoreContract {
         commit(new Batch(shard, 1, 1).put("k", "stale"), new Batch(neighbour, 1, 1).put("k", "v"));
 
     assertArrayEquals(new int[] {shard}, ok(stale));
-    assertEquals(Optional.empty(), read(new Mark(shard, 2, 0), "k"));
-    assertEquals(Optional.of("v"), read(new Mark(neighbour, 1, 1), "k"));
+    assertEquals(Optional.empty(), read(mark(shard, 2, 0), "k"));
+    assertEquals(Optional.of("v"), read(mark(neighbour, 1, 1), "k"));
+  }
+
+  /** That is what a store sees of an owner whose epoch it has lost, and has granted again. */
+  @Test
+  public void takesNothingUnderTheRightEpochAndAnotherToken() {
+    int lost = grant(shard, 1).token();
+    assertNotEquals(lost, grant(shard, 1).token());
+    ok(commit(new Batch(shard, 2, 1).append("k", "a")));
+
+    for (int token : new int[] {lost, EpochToken.NONE}) {
+      // A check, a repeat, the batch that is due, and one that is early.
+      for (int sequence = 0; sequence <= 3; sequence++) {
+        Batch batch = new Batch(shard, 2, sequence).bearing(token);
+        assertArrayEquals(
+            new int[] {shard}, ok(call(sending(sequence == 0 ? batch : batch.append("k", "x")))));
+      }
+      Commit idle = Batch.commitOf(new Batch(shard, 2, 0).bearing(token));
+      assertArrayEquals(
+          new int[] {shard},
+          ok(call((store, done) -> store.check(groupOf(shard, store), idle, done))));
+    }
+    Mark ofLostOwner = new Mark(shard, 2, lost, 1);
+    assertInstanceOf(Result.Failed.class, call(reading(ofLostOwner, "k")));
+    assertInstanceOf(Result.Failed.class, call(scanning(ofLostOwner, "", "z", BIG_PAGE)));
+
+    List<Result<int[]>> side =
+        together(
+            List.of(
+                committing(new Batch(shard, 2, 2).append("k", "b")),
+                sending(new Batch(shard, 2, 3).bearing(lost).append("k", "x")),
+                committing(new Batch(shard, 2, 3).append("k", "c"))));
+    assertEquals(List.of(0, 1, 0), side.stream().map(it -> ok(it).length).toList());
+    assertEquals(Optional.of("abc"), read(mark(shard, 2, 3), "k"));
+
+    if (startCold()) {
+      Batch late = new Batch(shard, 2, Store.ENDED + 4).bearing(lost).append("k", "x");
+      assertArrayEquals(new int[] {shard}, ok(call(sending(late))));
+    }
+  }
+
+  /** With the token that it bears. */
+  private static Call<int[]> sending(Batch batch) {
+    return (store, done) ->
+        store.commit(groupOf(batch.shard(), store), Batch.commitOf(batch), done);
   }
 
   @Test
@@ -242,9 +297,9 @@ public abstract class StoreContract {
     ok(commit(new Batch(shard, 1, 1).append("log", "old")));
     fence(shard, 1);
 
-    assertEquals(Optional.of("old"), read(new Mark(shard, 2, 0), "log"));
+    assertEquals(Optional.of("old"), read(mark(shard, 2, 0), "log"));
     ok(commit(new Batch(shard, 2, 1).append("log", "new")));
-    assertEquals(Optional.of("oldnew"), read(new Mark(shard, 2, 1), "log"));
+    assertEquals(Optional.of("oldnew"), read(mark(shard, 2, 1), "log"));
   }
 
   @Test
@@ -268,7 +323,7 @@ public abstract class StoreContract {
     ok(commit(new Batch(shard, 1, 1).put("k", "mine")));
     fence(shard, 2);
     ok(commit(new Batch(shard, 2, 1).put("k", "theirs")));
-    Mark old = new Mark(shard, 1, 1);
+    Mark old = mark(shard, 1, 1);
 
     // A replica that lags may rightly still show the old epoch.
     if (call(reading(old, "k")) instanceof Result.Ok<Optional<byte[]>>(var value)) {
@@ -284,7 +339,7 @@ public abstract class StoreContract {
     fence(shard, 1);
     for (int sequence = 1; sequence <= 50; sequence++) {
       ok(commit(new Batch(shard, 1, sequence).put("k", "v" + sequence)));
-      assertEquals(Optional.of("v" + sequence), read(new Mark(shard, 1, sequence), "k"));
+      assertEquals(Optional.of("v" + sequence), read(mark(shard, 1, sequence), "k"));
     }
   }
 
@@ -297,7 +352,7 @@ public abstract class StoreContract {
             .toList();
 
     List<Result<int[]>> results =
-        together(batches.stream().map(StoreContract::committing).toList());
+        together(batches.stream().map(this::committing).toList());
     // Order is usual, not promised: one that overtook another fails, and is sent again.
     IntStream.range(0, batches.size())
         .filter(i -> results.get(i) instanceof Result.Failed)
@@ -305,7 +360,7 @@ public abstract class StoreContract {
 
     String expected =
         String.join("", IntStream.rangeClosed(1, 100).mapToObj(n -> n + ",").toList());
-    assertEquals(Optional.of(expected), read(new Mark(shard, 1, 100), "log"));
+    assertEquals(Optional.of(expected), read(mark(shard, 1, 100), "log"));
   }
 
   @Test
@@ -316,7 +371,7 @@ public abstract class StoreContract {
     List.of("ÿ", "\u0080", "b", "a\0", "a", "A").forEach(key -> batch.put(key, "v"));
     ok(commit(batch, new Batch(neighbour, 1, 1).put("aa", "foreign")));
 
-    Page page = scan(new Mark(shard, 1, 1), "a", "ÿ", BIG_PAGE);
+    Page page = scan(mark(shard, 1, 1), "a", "ÿ", BIG_PAGE);
 
     assertEquals(List.of("a=v", "a\0=v", "b=v", "\u0080=v"), rows(page));
     assertFalse(page.more());
@@ -328,7 +383,7 @@ public abstract class StoreContract {
     Batch batch = new Batch(shard, 1, 1);
     List.of("a", "b", "c", "d").forEach(key -> batch.put(key, "v".repeat(100)));
     ok(commit(batch));
-    Mark mark = new Mark(shard, 1, 1);
+    Mark mark = mark(shard, 1, 1);
 
     Page first = scan(mark, "", "z", 250);
     Page rest = scan(mark, "c\0", "z", 250);
@@ -347,7 +402,7 @@ public abstract class StoreContract {
     Batch largest = new Batch(shard, 1, 1).put("k", state).append("k", "tail");
     assertArrayEquals(NONE, insist(committing(largest)));
 
-    Optional<byte[]> stored = insist(reading(new Mark(shard, 1, 1), "k"));
+    Optional<byte[]> stored = insist(reading(mark(shard, 1, 1), "k"));
     assertTrue(text(stored.orElseThrow()).equals(state + "tail"));
     // The next test then finds a store that serves.
     assertArrayEquals(NONE, insist(committing(new Batch(shard, 1, 2).delete("k"))));
@@ -358,7 +413,7 @@ public abstract class StoreContract {
     for (int last : List.of(Limits.SHARDS - 1, Store.SYSTEM_SHARD)) {
       long epoch = fence(last, 1);
       ok(commit(new Batch(last, epoch, 1).put("k", "v" + last)));
-      assertEquals(Optional.of("v" + last), read(new Mark(last, epoch, 1), "k"));
+      assertEquals(Optional.of("v" + last), read(mark(last, epoch, 1), "k"));
     }
   }
 
@@ -380,7 +435,7 @@ public abstract class StoreContract {
     assertEquals(List.of("c=1"), rows(rest.page()));
     assertEquals(List.of(true, false), List.of(first.page().more(), rest.page().more()));
     assertEquals(1, rest.epoch());
-    assertEquals(List.of("a=12"), rows(scan(new Mark(shard, 2, 0), "", "b", BIG_PAGE)));
+    assertEquals(List.of("a=12"), rows(scan(mark(shard, 2, 0), "", "b", BIG_PAGE)));
     ok(step(cut, Cuts.Step.RELEASE));
   }
 
@@ -397,7 +452,27 @@ public abstract class StoreContract {
   }
 
   private Store.Fence grant(int fenced, long assignment) {
-    return ok(call((store, done) -> store.fence(fenced, assignment, done)));
+    return noted(fenced, ok(call((store, done) -> store.fence(fenced, assignment, done))));
+  }
+
+  private Store.Fence noted(int fenced, Store.Fence fence) {
+    tokens.put(List.of((long) fenced, fence.epoch()), fence.token());
+    return fence;
+  }
+
+  private int tokenOf(int owned, long epoch) {
+    return tokens.getOrDefault(List.of((long) owned, epoch), EpochToken.NONE);
+  }
+
+  private Mark mark(int owned, long epoch, long sequence) {
+    return new Mark(owned, epoch, tokenOf(owned, epoch), sequence);
+  }
+
+  private Commit commitOf(Batch... batches) {
+    return Batch.commitOf(
+        Arrays.stream(batches)
+            .map(it -> it.bearing(tokenOf(it.shard(), it.epoch())))
+            .toArray(Batch[]::new));
   }
 
   private Result<int[]> commit(Batch... batches) {
@@ -412,7 +487,7 @@ public abstract class StoreContract {
     return ok(call(scanning(mark, from, to, maxBytes)));
   }
 
-  private static Call<int[]> committing(Batch... batches) {
+  private Call<int[]> committing(Batch... batches) {
     return (store, done) ->
         store.commit(groupOf(batches[0].shard(), store), commitOf(batches), done);
   }

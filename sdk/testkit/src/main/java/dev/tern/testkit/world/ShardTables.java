@@ -23,9 +23,14 @@ final class ShardTables {
     final UndoLog undo = new UndoLog();
     long assignment = Long.MIN_VALUE;
     long epoch;
+    int token;
     long sequence;
 
     int group;
+
+    boolean isOwnedBy(long ownersEpoch, int ownersToken) {
+      return epoch == ownersEpoch && token == ownersToken;
+    }
 
     boolean ended() {
       return sequence >= Store.ENDED;
@@ -69,6 +74,7 @@ final class ShardTables {
     to.undo.startAt(from.epoch, from.sequence);
     to.assignment = from.assignment;
     to.epoch = from.epoch;
+    to.token = from.token;
     to.sequence = from.sequence;
     to.group = from.group;
     tables[shard] = to;
@@ -86,7 +92,10 @@ final class ShardTables {
   Output move(int shard, int group, Output out) {
     Table table = tables[shard];
     table.group = group;
-    out.writeVarLong(shard).writeLong(table.assignment).writeVarLong(table.epoch);
+    out.writeVarLong(shard)
+        .writeLong(table.assignment)
+        .writeVarLong(table.epoch)
+        .writeInt(table.token);
     return out.writeVarLong(table.sequence).writeList(entries(shard), Store.Entry::write);
   }
 
@@ -97,6 +106,7 @@ final class ShardTables {
     table.group = group;
     table.assignment = in.readLong();
     table.epoch = in.readVarLong();
+    table.token = in.readInt();
     table.sequence = in.readVarLong();
     in.readList(Store.Entry::read).forEach(it -> table.entries.put(it.key(), it.value()));
     table.undo.startAt(table.epoch, table.sequence);
@@ -137,18 +147,18 @@ final class ShardTables {
   Store.@Nullable Mark end(int shard, long assignment) {
     Table table = tables[shard];
     return table.ended() && table.epoch > 0 && assignment >= table.assignment
-        ? new Store.Mark(shard, table.epoch, table.sequence)
+        ? new Store.Mark(shard, table.epoch, table.token, table.sequence)
         : null;
   }
 
-  long fence(int shard, long assignment, long above) {
+  long fence(int shard, long assignment, long above, int token) {
     Table table = tables[shard];
     if (assignment < table.assignment) {
       return Store.DECLINED;
     }
     table.assignment = assignment;
     table.sequence = 0;
-
+    table.token = token;
     table.epoch = Math.max(table.epoch, above) + 1;
     return table.epoch;
   }
@@ -234,7 +244,7 @@ final class ShardTables {
       Store.Mark mark, byte[] from, byte[] to, boolean stale) {
     Table table = tables[mark.shard()];
     boolean current =
-        table.epoch == mark.epoch()
+        table.isOwnedBy(mark.epoch(), mark.token())
             && (!table.ended() || table.sequence == mark.sequence())
             && table.sequence >= mark.sequence();
     byte[] end = Arrays.compareUnsigned(from, to) < 0 ? to : from;
@@ -258,7 +268,7 @@ final class ShardTables {
     }
 
     @Override
-    public boolean batch(int shard, long epoch, long sequence) {
+    public boolean batch(int shard, long epoch, int token, long sequence) {
       if (groupOf(shard) > group && Store.groupOf(shard, groups) == group % groups) {
         return false; // In a standby, where a later group has come further.
       }
@@ -269,7 +279,7 @@ final class ShardTables {
         throw new IllegalArgumentException("a check of shard " + shard + " carries writes");
       }
       table = tables[shard];
-      if (epoch != table.epoch || (table.ended() && sequence < Store.ENDED)) {
+      if (!table.isOwnedBy(epoch, token) || (table.ended() && sequence < Store.ENDED)) {
         stale.add(shard);
         return false;
       }

@@ -21,12 +21,13 @@ final class SimLogEntry {
         .toBytes();
   }
 
-  static byte[] ofFence(int shard, long assignment, long above) {
+  static byte[] ofFence(int shard, long assignment, long above, int token) {
     return new Output(16)
         .writeByte(FENCE)
         .writeVarLong(shard)
         .writeLong(assignment)
         .writeVarLong(above)
+        .writeInt(token)
         .toBytes();
   }
 
@@ -52,7 +53,7 @@ final class SimLogEntry {
       case FENCE -> {
         int shard = in.readVarInt();
         if (tables.groupOf(shard) == group) {
-          tables.fence(shard, in.readLong(), in.readVarLong());
+          tables.fence(shard, in.readLong(), in.readVarLong(), in.readInt());
         }
       }
       case MOVE -> {

@@ -10,6 +10,7 @@ import dev.tern.core.standby.Shipper;
 import dev.tern.core.store.Commit;
 import dev.tern.core.store.Cuts;
 import dev.tern.core.store.DiskRoom;
+import dev.tern.core.store.EpochToken;
 import dev.tern.core.store.GroupLayout;
 import dev.tern.core.store.LogVector;
 import dev.tern.core.store.Shipping;
@@ -78,6 +79,9 @@ public final class SimStore {
   /** Each group's id is made of this. A count will do, since it does not go back with a copy. */
   private long coldStarts;
 
+  /** The last {@link EpochToken}. A count will do here too. */
+  private int lastToken;
+
   public SimStore(World world, SimLinks links, String region, int groups) {
     this(world, links, region, region, groups, 0);
   }
@@ -94,6 +98,7 @@ public final class SimStore {
     this.layout = new GroupLayout(groups, groups);
     IntStream.range(0, groups).forEach(it -> logs.add(new SimGroupLog(world, this, it)));
     this.coldStarts = 1 + ((long) siteTerm << 32);
+    this.lastToken = siteTerm << 24;
   }
 
   /** What a standby's guest store becomes once it has taken over. */
@@ -327,12 +332,18 @@ public final class SimStore {
     return tables.copyOf(group);
   }
 
-  private Result<Store.Fence> grant(int shard, long assignment, long above) {
-    long epoch = tables.fence(shard, assignment, above);
+  private Result<Store.Fence> grant(int shard, long assignment, long above, Append append) {
+    int token = ++lastToken;
+    append.to(
+        tables.groupOf(shard),
+        LogVector.NONE,
+        () -> SimLogEntry.ofFence(shard, assignment, above, token));
+    long epoch = tables.fence(shard, assignment, above, token);
     if (epoch != Store.DECLINED) {
       grantNanos.computeIfAbsent(shard, _ -> new HashMap<>(4)).put(epoch, world.nanos());
     }
-    return new Result.Ok<>(new Store.Fence(epoch, coldStartOf(Store.groupOf(shard, groups))));
+    return new Result.Ok<>(
+        new Store.Fence(epoch, coldStartOf(Store.groupOf(shard, groups)), token));
   }
 
   private boolean failsScan() {
@@ -416,9 +427,7 @@ public final class SimStore {
               append.to(routes[shard], LogVector.NONE, () -> SimLogEntry.of(Commit.empty()));
               return new Result.Ok<>(new Fence(DECLINED, NO_COLD_START));
             }
-            append.to(
-                routes[shard], LogVector.NONE, () -> SimLogEntry.ofFence(shard, assignment, 0));
-            return grant(shard, assignment, 0);
+            return grant(shard, assignment, 0, append);
           },
           result -> {
             if (result instanceof Result.Ok && end[0] != null) {
@@ -439,9 +448,7 @@ public final class SimStore {
           () -> "fence shard " + shard + " on " + assignment,
           append -> {
             routes[shard] = tables.groupOf(shard);
-            append.to(
-                routes[shard], LogVector.NONE, () -> SimLogEntry.ofFence(shard, assignment, above));
-            return grant(shard, assignment, above);
+            return grant(shard, assignment, above, append);
           },
           done);
     }
@@ -494,7 +501,7 @@ public final class SimStore {
       if (first.remaining() == 0) {
         return false;
       }
-      first.readVarInt();
+      EpochToken.read(first.readVarInt(), first);
       first.readVarLong();
       return first.readVarLong() > ENDED;
     }

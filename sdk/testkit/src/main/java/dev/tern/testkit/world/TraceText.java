@@ -15,7 +15,7 @@ final class TraceText {
     commit.accept(
         new Commit.Visitor() {
           @Override
-          public boolean batch(int shard, long epoch, long sequence) {
+          public boolean batch(int shard, long epoch, int token, long sequence) {
             text.append(" [shard ")
                 .append(shard)
                 .append(" e")

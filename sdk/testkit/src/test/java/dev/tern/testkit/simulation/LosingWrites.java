@@ -12,7 +12,7 @@ import java.util.function.Consumer;
 
 /** A store that never gets certain writes, as if the host had forgotten to make them. */
 final class LosingWrites extends ForwardingStore {
-  private record Batch(int shard, long epoch, long sequence, Output writes) {}
+  private record Batch(int shard, long epoch, int token, long sequence, Output writes) {}
 
   private final BiPredicate<byte[], byte[]> lost;
 
@@ -28,8 +28,8 @@ final class LosingWrites extends ForwardingStore {
     commit.accept(
         new Commit.Visitor() {
           @Override
-          public boolean batch(int shard, long epoch, long sequence) {
-            return batches.add(new Batch(shard, epoch, sequence, new Output()));
+          public boolean batch(int shard, long epoch, int token, long sequence) {
+            return batches.add(new Batch(shard, epoch, token, sequence, new Output()));
           }
 
           @Override
@@ -53,7 +53,8 @@ final class LosingWrites extends ForwardingStore {
         });
     Output rest = new Output();
     batches.forEach(
-        it -> Commit.addBatch(rest, it.shard(), it.epoch(), it.sequence(), it.writes()));
+        it ->
+            Commit.addBatch(rest, it.shard(), it.epoch(), it.token(), it.sequence(), it.writes()));
     super.commit(group, new Commit(rest.toBytes()), done);
   }
 }

@@ -438,7 +438,7 @@ final class ManyVerdictsTest {
   /** Counts what copies write. */
   private final class Meter implements Commit.Visitor {
     @Override
-    public boolean batch(int shard, long epoch, long sequence) {
+    public boolean batch(int shard, long epoch, int token, long sequence) {
       return true;
     }
 

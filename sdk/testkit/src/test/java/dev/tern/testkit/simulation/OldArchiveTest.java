@@ -78,9 +78,9 @@ final class OldArchiveTest {
     }
 
     @Override
-    public boolean batch(int shard, long epoch, long sequence) {
+    public boolean batch(int shard, long epoch, int token, long sequence) {
       assertThat(shard).isEqualTo(LOBBY.shard());
-      pack = into -> Commit.addBatch(into, shard, epoch, sequence, writes);
+      pack = into -> Commit.addBatch(into, shard, epoch, token, sequence, writes);
       return true;
     }
 

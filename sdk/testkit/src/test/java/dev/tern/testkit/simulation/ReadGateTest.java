@@ -11,6 +11,7 @@ import dev.tern.core.host.HostSettings;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Result;
 import dev.tern.core.store.Commit;
+import dev.tern.core.store.EpochToken;
 import dev.tern.core.store.Store;
 import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.probe.SingleProbeRef.Requests;
@@ -253,7 +254,9 @@ final class ReadGateTest {
 
   private Result<int[]> allStale(Commit commit) {
     for (Input in = new Input(commit.bytes()); in.remaining() > 0; in.readSlice()) {
-      staleShards.add(in.readVarInt());
+      int head = in.readVarInt();
+      staleShards.add(EpochToken.shardOf(head));
+      EpochToken.read(head, in);
       in.readVarLong();
       in.readVarLong();
     }

@@ -185,7 +185,7 @@ final class StuckShardsTest {
       commit.accept(
           new Commit.Visitor() {
             @Override
-            public boolean batch(int shard, long epoch, long sequence) {
+            public boolean batch(int shard, long epoch, int token, long sequence) {
               return true;
             }
 

@@ -33,6 +33,9 @@ final class PostgresOpenConnectionsIT {
   private final Endpoint loop = transport.endpoint(0);
   private PostgresServer server;
 
+  /** Of the first epoch of shard 0. */
+  private int token;
+
   @BeforeEach
   void start() throws IOException {
     server = new PostgresServer();
@@ -227,26 +230,33 @@ final class PostgresOpenConnectionsIT {
   }
 
   private Result<Store.Fence> fence(Store store, long assignment) {
-    return ask(done -> store.fence(0, assignment, done));
+    Result<Store.Fence> result = ask(done -> store.fence(0, assignment, done));
+    if (result instanceof Result.Ok<Store.Fence>(Store.Fence it) && it.epoch() == 1) {
+      token = it.token();
+    }
+    return result;
   }
 
   private Result<int[]> commit(Store store, int sequence, String value) {
-    return ask(done -> store.commit(0, commitOf(new Batch(0, 1, sequence).put("k", value)), done));
+    return ask(
+        done ->
+            store.commit(
+                0, commitOf(new Batch(0, 1, sequence).bearing(token).put("k", value)), done));
   }
 
   /** A read, a scan and a check, each of which has a connection of its own. */
   private List<Result<?>> lookUps(Store store) {
-    Store.Mark mark = new Store.Mark(0, 1, 0);
+    Store.Mark mark = new Store.Mark(0, 1, token, 0);
     byte[] key = "k".getBytes(UTF_8);
     return List.of(
         this.<Optional<byte[]>>ask(done -> store.read(mark, key, done)),
         this.<Store.Page>ask(done -> store.scan(mark, new byte[0], key, 1000, done)),
-        this.<int[]>ask(done -> store.check(0, commitOf(new Batch(0, 1, 0)), done)));
+        this.<int[]>ask(done -> store.check(0, commitOf(new Batch(0, 1, 0).bearing(token)), done)));
   }
 
   private String read(Store store, int sequence) {
     Result<Optional<byte[]>> found =
-        ask(done -> store.read(new Store.Mark(0, 1, sequence), "k".getBytes(UTF_8), done));
+        ask(done -> store.read(new Store.Mark(0, 1, token, sequence), "k".getBytes(UTF_8), done));
     return found instanceof Result.Ok<Optional<byte[]>> it
         ? new String(it.value().orElseThrow(), UTF_8)
         : found.toString();

@@ -10,6 +10,7 @@ import dev.tern.core.store.Cuts;
 import dev.tern.core.store.Store;
 import dev.tern.store.postgres.PostgresDatabase;
 import dev.tern.store.postgres.PostgresStore;
+import dev.tern.store.postgres.StoppedDatabase;
 import dev.tern.testkit.contract.Batch;
 import dev.tern.testkit.contract.StoreContract;
 import dev.tern.transport.Endpoint;
@@ -41,6 +42,9 @@ class PostgresStoreIT extends StoreContract {
   private static Endpoint loop;
   private static PostgresStore shared;
 
+  /** Of the latest epochs of shards 0 and 1. */
+  private final int[] tokens = new int[2];
+
   @BeforeAll
   static void start() throws IOException, SQLException {
     server = new PostgresServer();
@@ -68,7 +72,7 @@ class PostgresStoreIT extends StoreContract {
     try (PostgresServer own = new PostgresServer();
         PostgresStore store = open(own, "standby")) {
       assertThat(fence(store).join())
-          .isEqualTo(new Result.Ok<>(new Store.Fence(1, Store.NO_COLD_START)));
+          .isEqualTo(new Result.Ok<>(new Store.Fence(1, Store.NO_COLD_START, tokens[0])));
       own.execute("ALTER SYSTEM SET synchronous_standby_names = 'absent'");
       own.crash();
       own.start();
@@ -94,6 +98,54 @@ class PostgresStoreIT extends StoreContract {
       server.execute("UPDATE rewound.shards SET epoch = 0");
       assertThat(commit(store, 1).join()).isInstanceOf(Result.Failed.class);
     }
+  }
+
+  @Test
+  void theOwnerOfAnEpochThatWasLostAndGrantedAgainHasNothingConfirmed() throws SQLException {
+    try (PostgresStore store = open(server, "twice")) {
+      fence(store).join();
+      int lost = tokens[0];
+      server.execute("UPDATE twice.shards SET epoch = 0, token = 0");
+      fence(store).join();
+      assertThat(staleIn(commit(store, 1))).isEmpty();
+
+      tokens[0] = lost;
+
+      assertThat(staleIn(commit(store, 1))).containsExactly(0);
+      assertThat(staleIn(commit(store, 2))).containsExactly(0);
+    }
+  }
+
+  @Test
+  void tablesFromBeforeThereWereTokensAreReadAsTheyAreAndUpgradedByTheFirstHosts()
+      throws SQLException {
+    PostgresDatabase database = PostgresDatabase.provision(server.url(), "older", 1, false);
+    String upgraded =
+        "SELECT FROM pg_attribute WHERE attrelid = 'older.shards'::regclass AND attname = 'token'";
+    server.execute(
+        """
+        ALTER TABLE older.shards DROP COLUMN token;
+        DROP FUNCTION older.fence, older.commit_batches;
+        CREATE FUNCTION older.fence(int[], bigint[]) RETURNS int LANGUAGE sql AS 'SELECT 1';
+        UPDATE older.shards SET epoch = 7, sequence = 3;
+        INSERT INTO older.entries VALUES (0, 'k', 'old')""");
+    try (StoppedDatabase stopped = new StoppedDatabase(database)) {
+      assertThat(stopped.entries(0)).hasSize(1);
+    }
+    assertThat(server.execute(upgraded)).isZero();
+
+    try (PostgresStore store = new PostgresStore(loop, database);
+        PostgresStore other = new PostgresStore(loop, database)) {
+      var fences = List.of(fence(store, 0), fence(other, 1));
+      assertThat(fences).allMatch(it -> it.join() instanceof Result.Ok);
+      assertThat(staleIn(commit(store, new Batch(0, 8, 1).append("k", "new")))).isEmpty();
+    }
+    assertThat(server.execute(upgraded)).isOne();
+    assertThat(server.execute("SELECT FROM older.entries WHERE value = 'oldnew'")).isOne();
+  }
+
+  private static int[] staleIn(CompletableFuture<Result<int[]>> commit) {
+    return ((Result.Ok<int[]>) commit.join()).value();
   }
 
   @Test
@@ -175,7 +227,7 @@ class PostgresStoreIT extends StoreContract {
   void aCommitThatTheDatabaseWillNeverTakeFailsForGoodAndAlone() throws SQLException {
     try (PostgresStore store = open(server, "never")) {
       fence(store).join();
-      PostgresStoreIT.<Store.Fence>ask(store, (it, done) -> it.fence(1, 1, done)).join();
+      fence(store, 1).join();
       byte[] noise = new byte[8000];
       new Random(1).nextBytes(noise);
       String beyondTheIndex = HexFormat.of().formatHex(noise);
@@ -284,9 +336,9 @@ class PostgresStoreIT extends StoreContract {
   }
 
   /** Tries again after a failure, as a shard does. */
-  private static void read(Store store, int key, Consumer<Optional<byte[]>> then) {
+  private void read(Store store, int key, Consumer<Optional<byte[]>> then) {
     store.read(
-        new Store.Mark(0, 1, 0),
+        new Store.Mark(0, 1, tokens[0], 0),
         ByteBuffer.allocate(Integer.BYTES).putInt(key).array(),
         result -> {
           switch (result) {
@@ -300,16 +352,28 @@ class PostgresStoreIT extends StoreContract {
     return new PostgresStore(loop, PostgresDatabase.provision(at.url(), schema, 1, false));
   }
 
-  private static CompletableFuture<Result<Store.Fence>> fence(Store store) {
-    return ask(store, (it, done) -> it.fence(0, 1, done));
+  private CompletableFuture<Result<Store.Fence>> fence(Store store) {
+    return fence(store, 0);
   }
 
-  private static CompletableFuture<Result<int[]>> commit(Store store, int sequence) {
+  private CompletableFuture<Result<Store.Fence>> fence(Store store, int shard) {
+    return PostgresStoreIT.<Store.Fence>ask(store, (it, done) -> it.fence(shard, 1, done))
+        .thenApply(
+            result -> {
+              if (result instanceof Result.Ok<Store.Fence>(Store.Fence granted)) {
+                tokens[shard] = granted.token();
+              }
+              return result;
+            });
+  }
+
+  private CompletableFuture<Result<int[]>> commit(Store store, int sequence) {
     return commit(store, new Batch(0, 1, sequence).put("k", "v"));
   }
 
-  private static CompletableFuture<Result<int[]>> commit(Store store, Batch batch) {
-    return ask(store, (it, done) -> it.commit(0, commitOf(batch), done));
+  private CompletableFuture<Result<int[]>> commit(Store store, Batch batch) {
+    return ask(
+        store, (it, done) -> it.commit(0, commitOf(batch.bearing(tokens[batch.shard()])), done));
   }
 
   private static <T> CompletableFuture<Result<T>> ask(

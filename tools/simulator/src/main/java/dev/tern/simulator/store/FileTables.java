@@ -72,7 +72,7 @@ final class FileTables implements Tables {
     appliedIndex = in.readLong();
     while (in.remaining() > 0) {
       Rows rows = rows(in.readVarInt());
-      rows.state = new ShardState(in.readVarLong(), in.readVarLong(), in.readVarLong());
+      rows.state = ShardState.read(in);
       in.readList(Store.Entry::read).forEach(row -> rows.values.put(row.key(), row.value()));
     }
   }
@@ -81,8 +81,7 @@ final class FileTables implements Tables {
     Output out = new Output().writeLong(appliedIndex);
     shards.forEach(
         (shard, rows) -> {
-          out.writeVarLong(shard).writeVarLong(rows.state.epoch());
-          out.writeVarLong(rows.state.assignment()).writeVarLong(rows.state.sequence());
+          rows.state.write(out.writeVarLong(shard));
           out.writeVarLong(rows.values.size());
           rows.values.forEach((key, value) -> new Store.Entry(key, value).write(out));
         });

@@ -38,6 +38,7 @@ final class StoreClient {
   private final int shard;
 
   private long epoch;
+  private int token;
   private long sequence;
   private long[] writes = {};
 
@@ -68,8 +69,11 @@ final class StoreClient {
         shard,
         1,
         result -> {
-          if (result instanceof Result.Ok<Store.Fence>(Store.Fence(long granted, long coldStart))) {
+          if (result
+              instanceof
+              Result.Ok<Store.Fence>(Store.Fence(long granted, long coldStart, int drawn))) {
             epoch = granted;
+            token = drawn;
             sequence = 0;
             world.trace(() -> name + " is granted epoch " + granted + " of " + subject());
             cluster.history.add(
@@ -87,7 +91,7 @@ final class StoreClient {
    */
   private void read(long currentNanos) {
     store.read(
-        new Store.Mark(shard, epoch, sequence),
+        new Store.Mark(shard, epoch, token, sequence),
         KEY,
         result -> {
           if (result instanceof Result.Ok<Optional<byte[]>>(Optional<byte[]> value)) {
@@ -161,7 +165,7 @@ final class StoreClient {
 
   private void expectCopy(byte[] staged) {
     store.read(
-        new Store.Mark(shard, epoch, sequence),
+        new Store.Mark(shard, epoch, token, sequence),
         COPY_KEY,
         result -> {
           if (result instanceof Result.Ok<Optional<byte[]>>(Optional<byte[]> value)
@@ -213,7 +217,7 @@ final class StoreClient {
 
   private Commit batch(long number, Output changes) {
     Output commit = new Output();
-    Commit.addBatch(commit, shard, epoch, number, changes);
+    Commit.addBatch(commit, shard, epoch, token, number, changes);
     // In spells that all clients share, as hosts do the long beat.
     return new Commit(commit.toBytes(), world.millis() / 3000 % 3 != 0);
   }

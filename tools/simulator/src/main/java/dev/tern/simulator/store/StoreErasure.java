@@ -121,7 +121,7 @@ final class StoreErasure {
                         fenced -> {
                           if (fenced instanceof Result.Ok<Store.Fence>(Store.Fence fence)) {
                             Output commit = new Output();
-                            Commit.addBatch(commit, shard, fence.epoch(), 1, writes);
+                            Commit.addBatch(commit, shard, fence.epoch(), fence.token(), 1, writes);
                             adapters
                                 .store()
                                 .commit(

@@ -32,7 +32,6 @@ import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the store's seeds have found, each played on purpose, under a few different timings. */
 final class StoreRegressionTest {
@@ -96,9 +95,8 @@ final class StoreRegressionTest {
   }
 
   /**
-   * That is two bad disks, so the group grants again the epochs that it has lost, and cannot tell
-   * their two owners apart. The clients that outlive the loss therefore take no epoch in the time
-   * that is lost. See journal/bugs/T9601-a-test-kept-an-owner-of-a-lost-epoch.md.
+   * That is two bad disks, so the group grants again the epochs that it has lost. The clients that
+   * outlive the loss take no epoch in the time that is lost.
    */
   @Test
   void aMemberThatRanOnBesideAnOldDiskSetsAsideWhatTheGroupGaveUp() {
@@ -133,9 +131,8 @@ final class StoreRegressionTest {
         });
   }
 
-  /** The same, with an owner of a lost epoch that outlives the loss. */
+  /** The same, with an owner of a lost epoch that outlives the loss (T9601). */
   @Test
-  @ExpectedToFail("T9601")
   void anOwnerOfALostEpochHasNothingConfirmed() {
     play(
         3,

@@ -8,6 +8,7 @@ import dev.tern.core.port.Loop;
 import dev.tern.core.port.Result;
 import dev.tern.core.store.Commit;
 import dev.tern.core.store.Cuts;
+import dev.tern.core.store.EpochToken;
 import dev.tern.core.store.GroupLayout;
 import dev.tern.core.store.Shipping;
 import dev.tern.core.store.Store;
@@ -88,7 +89,7 @@ public final class RaftStore implements Store {
 
   @Override
   public void fence(int shard, long assignment, Consumer<Result<Fence>> done) {
-    Consumer<Output> fence = entry -> RegionRequests.addFence(entry, shard, assignment);
+    Consumer<Output> fence = entry -> addFence(entry, shard, assignment);
     fence(
         shard,
         (group, answer) -> fencesOf(group).add(fence, RegionRequests::readFence, answer),
@@ -103,9 +104,9 @@ public final class RaftStore implements Store {
         shard,
         assignment + RegionRequests.UNLESS_ENDED,
         result -> {
-          if (result instanceof Result.Ok<Fence>(Fence(long epoch, long sequence))
+          if (result instanceof Result.Ok<Fence>(Fence(long epoch, long sequence, int token))
               && epoch > RegionRequests.UNLESS_ENDED) {
-            ended.accept(new Mark(shard, epoch - RegionRequests.UNLESS_ENDED, sequence));
+            ended.accept(new Mark(shard, epoch - RegionRequests.UNLESS_ENDED, token, sequence));
           } else {
             done.accept(result);
           }
@@ -115,7 +116,7 @@ public final class RaftStore implements Store {
   @Override
   public void fenceAbove(int shard, long epoch, Consumer<Result<Fence>> done) {
     Output entry = RegionRequests.fencesAbove(epoch);
-    RegionRequests.addFence(entry, shard, 0);
+    addFence(entry, shard, 0);
     fence(
         shard,
         (group, answer) ->
@@ -148,6 +149,10 @@ public final class RaftStore implements Store {
                 follows * RoutedCommit.FOLLOW_GAP_MS, () -> fence(shard, send, follows + 1, done));
           }
         });
+  }
+
+  private void addFence(Output entry, int shard, long assignment) {
+    RegionRequests.addFence(entry, shard, assignment, EpochToken.draw(loop.random()));
   }
 
   private PackedEntry fencesOf(int group) {

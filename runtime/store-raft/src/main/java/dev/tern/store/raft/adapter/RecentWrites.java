@@ -45,7 +45,11 @@ final class RecentWrites {
     }
     int bucket = bucket(key, 0, key.length);
     return new Need(
-        new Mark(mark.shard(), mark.epoch(), Math.min(mark.sequence(), history.sequences[bucket])),
+        new Mark(
+            mark.shard(),
+            mark.epoch(),
+            mark.token(),
+            Math.min(mark.sequence(), history.sequences[bucket])),
         nowMs < history.recentUntilMs[bucket]);
   }
 
@@ -95,7 +99,7 @@ final class RecentWrites {
     }
 
     @Override
-    public boolean batch(int shard, long epoch, long batchSequence) {
+    public boolean batch(int shard, long epoch, int token, long batchSequence) {
       if (batchSequence == 0 || shard >= histories.length) {
         return false;
       }

@@ -3,6 +3,7 @@ package dev.tern.store.raft.machine;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.store.Commit;
+import dev.tern.core.store.EpochToken;
 import dev.tern.core.store.LogVector;
 import dev.tern.core.store.Store;
 import dev.tern.core.store.Store.Entry;
@@ -111,13 +112,18 @@ public final class RegionRequests {
     return new Output().writeByte(Kind.FENCES_ABOVE.ordinal()).writeVarLong(epoch);
   }
 
+  public static void addFence(Output fences, int shard, long assignment, int token) {
+    EpochToken.write(fences, shard, token).writeVarLong(assignment);
+  }
+
+  /** One as the logs of disk format 8 have them, whose epoch takes batches that bear no token. */
   public static void addFence(Output fences, int shard, long assignment) {
-    fences.writeVarLong(shard).writeVarLong(assignment);
+    addFence(fences, shard, assignment, EpochToken.NONE);
   }
 
   /** Its epoch may be {@link #REDIRECTED}. */
   public static Fence readFence(Input answer) {
-    return new Fence(answer.readVarLong(), answer.readLong());
+    return new Fence(answer.readVarLong(), answer.readLong(), answer.readInt());
   }
 
   public static byte[] read(Mark mark, byte[] key) {
@@ -141,7 +147,8 @@ public final class RegionRequests {
   }
 
   private static Output question(Question kind, Mark mark) {
-    Output question = new Output().writeByte(kind.ordinal()).writeVarLong(mark.shard());
+    Output question =
+        EpochToken.write(new Output().writeByte(kind.ordinal()), mark.shard(), mark.token());
     return question.writeVarLong(mark.epoch()).writeVarLong(mark.sequence());
   }
 }

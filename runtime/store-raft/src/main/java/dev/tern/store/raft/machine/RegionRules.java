@@ -6,6 +6,7 @@ import dev.tern.api.spi.Output;
 import dev.tern.core.Limits;
 import dev.tern.core.store.Commit;
 import dev.tern.core.store.Commit.Operation;
+import dev.tern.core.store.EpochToken;
 import dev.tern.core.store.GroupLayout;
 import dev.tern.core.store.LogVector;
 import dev.tern.core.store.Store;
@@ -68,7 +69,9 @@ public record RegionRules(int group, int groups) implements GroupRules {
 
   private void validateFences(Input fences) {
     while (fences.remaining() > 0) {
-      own(fences.readVarInt());
+      int head = fences.readVarInt();
+      own(EpochToken.shardOf(head));
+      EpochToken.read(head, fences);
       fences.readVarLong();
     }
   }
@@ -165,23 +168,29 @@ public record RegionRules(int group, int groups) implements GroupRules {
     long ofGroup = ColdStartRow.read(tables);
     Output epochs = new Output();
     while (fences.remaining() > 0) {
-      int shard = fences.readVarInt();
+      int head = fences.readVarInt();
+      int shard = EpochToken.shardOf(head);
+      int token = EpochToken.read(head, fences);
       long asked = fences.readVarLong();
       long assignment = asked & ~RegionRequests.UNLESS_ENDED;
       ShardState state = tables.state(shard);
       long coldStart = ShardCustody.of(shard, this, tables).coldStartUnder(ofGroup);
       if (!serves(shard, state)) {
-        epochs.writeVarLong(RegionRequests.REDIRECTED).writeLong(whereIs(shard, state));
+        epochs
+            .writeVarLong(RegionRequests.REDIRECTED)
+            .writeLong(whereIs(shard, state))
+            .writeInt(EpochToken.NONE);
       } else if (assignment < state.assignment()) {
-        epochs.writeVarLong(Store.DECLINED).writeLong(coldStart);
+        epochs.writeVarLong(Store.DECLINED).writeLong(coldStart).writeInt(EpochToken.NONE);
       } else if (asked != assignment && state.takesLateBatches()) {
         epochs
             .writeVarLong(state.epoch() + RegionRequests.UNLESS_ENDED)
-            .writeLong(state.sequence());
+            .writeLong(state.sequence())
+            .writeInt(state.token());
       } else {
-        ShardState fenced = state.fenced(assignment, leastEpoch);
+        ShardState fenced = state.fenced(assignment, leastEpoch, token);
         writer.fence(shard, fenced);
-        epochs.writeVarLong(fenced.epoch()).writeLong(coldStart);
+        epochs.writeVarLong(fenced.epoch()).writeLong(coldStart).writeInt(token);
       }
     }
     return epochs;
@@ -195,11 +204,11 @@ public record RegionRules(int group, int groups) implements GroupRules {
         commit,
         new Commit.Visitor() {
           @Override
-          public boolean batch(int shard, long epoch, long sequence) {
+          public boolean batch(int shard, long epoch, int token, long sequence) {
             ShardState state = tables.state(own(shard));
             if (!serves(shard, state)) {
               redirects.add(new Redirect(shard, whereIs(shard, state)));
-            } else if (!current(epoch, leastEpoch(term), state)) {
+            } else if (!current(epoch, token, leastEpoch(term), state)) {
               stale.add(shard);
             }
             return true;
@@ -222,8 +231,11 @@ public record RegionRules(int group, int groups) implements GroupRules {
   @Override
   public Standing answer(Input question, Tables tables, Output answer) throws IOException {
     Question kind = question.readEnum(QUESTIONS);
+    int head = question.readVarInt();
+    int token = EpochToken.read(head, question);
     Mark mark =
-        new Mark(own(question.readVarInt()), question.readVarLong(), question.readVarLong());
+        new Mark(
+            own(EpochToken.shardOf(head)), question.readVarLong(), token, question.readVarLong());
     Standing standing = standing(mark, tables);
     if (standing != Standing.ANSWERED) {
       return standing;
@@ -267,12 +279,14 @@ public record RegionRules(int group, int groups) implements GroupRules {
             && state.sequence() > mark.sequence())) {
       return Standing.SUPERSEDED;
     }
-    boolean reached = state.epoch() == mark.epoch() && state.sequence() >= mark.sequence();
+    // Under another token, it may be this replica whose history the group has given up.
+    boolean reached =
+        state.isOwnedBy(mark.epoch(), mark.token()) && state.sequence() >= mark.sequence();
     return reached ? Standing.ANSWERED : Standing.BEHIND;
   }
 
-  private static boolean current(long epoch, long leastEpoch, ShardState state) {
-    return epoch == state.epoch()
+  private static boolean current(long epoch, int token, long leastEpoch, ShardState state) {
+    return state.isOwnedBy(epoch, token)
         && epoch >= leastEpoch
         && epoch != Store.DECLINED
         && !state.hasEnded();
@@ -317,7 +331,7 @@ public record RegionRules(int group, int groups) implements GroupRules {
     private boolean numbered;
 
     @Override
-    public boolean batch(int shard, long epoch, long sequence) {
+    public boolean batch(int shard, long epoch, int token, long sequence) {
       if (shards.get(own(shard))) {
         throw new Malformed("shard " + shard + " has two batches in one commit");
       }
@@ -356,14 +370,15 @@ public record RegionRules(int group, int groups) implements GroupRules {
     }
 
     @Override
-    public boolean batch(int shard, long epoch, long sequence) {
+    public boolean batch(int shard, long epoch, int token, long sequence) {
       ShardState state = tables.state(shard);
       if (!serves(shard, state)) {
         redirects.add(new Redirect(shard, whereIs(shard, state)));
         return false;
       }
-      boolean late = sequence > Store.ENDED && epoch == state.epoch() && state.takesLateBatches();
-      if (!late && !current(epoch, leastEpoch, state)) {
+      boolean late =
+          sequence > Store.ENDED && state.isOwnedBy(epoch, token) && state.takesLateBatches();
+      if (!late && !current(epoch, token, leastEpoch, state)) {
         stale.add(shard);
         return false;
       }

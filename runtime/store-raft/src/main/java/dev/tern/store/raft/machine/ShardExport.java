@@ -103,7 +103,7 @@ public final class ShardExport implements AutoCloseable {
         entry,
         new Commit.Visitor() {
           @Override
-          public boolean batch(int of, long epoch, long sequence) {
+          public boolean batch(int of, long epoch, int token, long sequence) {
             return of == shard;
           }
 

@@ -41,7 +41,7 @@ final class StagedValues implements Commit.Visitor {
   }
 
   @Override
-  public boolean batch(int next, long epoch, long sequence) {
+  public boolean batch(int next, long epoch, int token, long sequence) {
     shard = next;
     return true;
   }

@@ -3,6 +3,7 @@ package dev.tern.store.raft.table;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.Check;
+import dev.tern.core.store.EpochToken;
 import dev.tern.core.store.Store;
 import dev.tern.core.store.Store.Entry;
 import java.io.IOException;
@@ -79,17 +80,22 @@ final class AppliedState {
   }
 
   static Entry stateRow(int shard, ShardState state) {
-    Output value = new Output(24);
+    Output value = new Output(28);
     value.writeLong(state.epoch()).writeLong(state.assignment()).writeLong(state.sequence());
-    return new Entry(key(shard), value.array());
+    return new Entry(key(shard), value.writeInt(state.token()).array());
   }
 
   static Entry indexRow(long index) {
     return new Entry(INDEX_KEY, new Output(8).writeLong(index).array());
   }
 
+  /** Up to disk format 8 the row had no token. */
   private static ShardState readState(Input in) {
-    return new ShardState(in.readLong(), in.readLong(), in.readLong());
+    return new ShardState(
+        in.readLong(),
+        in.readLong(),
+        in.readLong(),
+        in.remaining() > 0 ? in.readInt() : EpochToken.NONE);
   }
 
   private static byte[] key(int number) {

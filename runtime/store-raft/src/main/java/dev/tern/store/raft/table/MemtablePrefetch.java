@@ -33,7 +33,7 @@ final class MemtablePrefetch implements Commit.Visitor {
   }
 
   @Override
-  public boolean batch(int next, long epoch, long sequence) {
+  public boolean batch(int next, long epoch, int token, long sequence) {
     shard = next;
     return count < MOST_WRITES;
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.spi.Output;
 import dev.tern.core.store.Commit;
+import dev.tern.core.store.EpochToken;
 import dev.tern.core.store.Store.Mark;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -36,16 +37,20 @@ class RecentWritesTest {
   void anIdleKeyOfABusyShardIsReadFromTheNearestReplica() {
     commit(1, 1, 7, 0);
     commit(1, 2, 8, 1000);
-    assertThat(need(1, 2, 7, 1001)).isEqualTo(new RecentWrites.Need(new Mark(SHARD, 1, 1), false));
-    assertThat(need(1, 2, 8, 1001)).isEqualTo(new RecentWrites.Need(new Mark(SHARD, 1, 2), true));
+    assertThat(need(1, 2, 7, 1001))
+        .isEqualTo(new RecentWrites.Need(new Mark(SHARD, 1, EpochToken.NONE, 1), false));
+    assertThat(need(1, 2, 8, 1001))
+        .isEqualTo(new RecentWrites.Need(new Mark(SHARD, 1, EpochToken.NONE, 2), true));
   }
 
   @Test
   void theActorsOfAShardThatWasJustTakenAreReadFromTheNearestReplica() {
     recent.add(SHARD, 0);
-    assertThat(need(2, 0, 7, 1)).isEqualTo(new RecentWrites.Need(new Mark(SHARD, 2, 0), false));
+    assertThat(need(2, 0, 7, 1))
+        .isEqualTo(new RecentWrites.Need(new Mark(SHARD, 2, EpochToken.NONE, 0), false));
     commit(2, 1, 8, 2);
-    assertThat(need(2, 1, 7, 3)).isEqualTo(new RecentWrites.Need(new Mark(SHARD, 2, 0), false));
+    assertThat(need(2, 1, 7, 3))
+        .isEqualTo(new RecentWrites.Need(new Mark(SHARD, 2, EpochToken.NONE, 0), false));
   }
 
   @Test
@@ -54,11 +59,11 @@ class RecentWritesTest {
     assertThat(need(1, 2, 7, 1000).mark().sequence()).isEqualTo(2);
     commit(1, 3, 8, 0);
     assertThat(need(1, 3, 7, 1000).mark().sequence()).isEqualTo(3);
-    assertThat(need(2, 1, 9, 1000).mark()).isEqualTo(new Mark(SHARD, 2, 1));
+    assertThat(need(2, 1, 9, 1000).mark()).isEqualTo(new Mark(SHARD, 2, EpochToken.NONE, 1));
   }
 
   private RecentWrites.Need need(long epoch, long sequence, int key, long nowMs) {
-    return recent.ofKey(new Mark(SHARD, epoch, sequence), key(key), nowMs);
+    return recent.ofKey(new Mark(SHARD, epoch, EpochToken.NONE, sequence), key(key), nowMs);
   }
 
   private void commit(long epoch, long sequence, int key, long nowMs) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.Check;
+import dev.tern.core.store.EpochToken;
 import dev.tern.core.store.Store.Mark;
 import dev.tern.store.raft.table.BlockCache;
 import dev.tern.store.raft.table.BufferedTables;
@@ -59,7 +60,7 @@ class TableMachineTest {
   }
 
   private GroupRules.Standing read(long epoch) throws IOException {
-    byte[] question = RegionRequests.read(new Mark(1, epoch, 0), new byte[1]);
+    byte[] question = RegionRequests.read(new Mark(1, epoch, EpochToken.NONE, 0), new byte[1]);
     return machine.answer(new Input(question), new Output());
   }
 
