@@ -1,6 +1,8 @@
-# T9601. A test kept an owner of a lost epoch, and expected no fork
+# T9601. The owner of a lost epoch had its batches confirmed
 
-**Open.** The old script is kept as `anOwnerOfALostEpochHasNothingConfirmed`, which is expected to fail. The product is unchanged. The fork was real, and lies outside [the fault model](../../docs/promises.md#the-fault-model). One question about hosts is left, at the end.
+**Fixed.** It took two bad disks in one group, or a PostgreSQL that went back, and a host that was cut off meanwhile.
+
+**Found by** A whole run of the tests.
 
 **Showed** Seed 7 of `StoreRegressionTest#aMemberThatRanOnAfterItWasDeclaredGoneSetsItsLogAside` broke `NoFork`. The checker was right.
 
@@ -12,34 +14,14 @@
 | 15,914 and 15,966 | The group has gone on from epoch 16. It grants 17 again, and then 18, to eu-1's client. |
 | 17,389 | The cut has healed. eu-2's client repeats a batch of its own epoch 18. The group takes it for one of the new epoch 18, and confirms it. |
 
-**Cause** The script broke two stated rules, and still demanded one history.
+**Cause** A batch named its owner only by its epoch, and a store that has gone back grants its epochs again. The old owner's batch was then applied if its sequence was due, and confirmed as a repeat if that was behind.
+Its fence checks passed, and a replica that had kept the lost history could answer the new owner's reads.
 
-- It had two bad disks in one group: an old copy, and a member that was declared gone. The group [may then grant an epoch again](../one-way-back.md#a-gone-member), and a batch names its owner only by its epoch.
-- It declared a running node gone. `tern gone` [cuts its power first](KN6-a-node-that-was-declared-gone-but-still.md), which would have ended that client.
+At first the script was blamed, since two bad disks are outside [the fault model](../../docs/promises.md#the-fault-model). But that excuses only the loss of what they held, and not an update that is confirmed afterwards.
 
-It passed only while no old owner's epoch and sequence met a new one's. The first suspects were `8689ea2f9`, `1cab7b18b` and `d1be16e10`, but the fork is older than they are:
-of seeds 1 to 100, the old script forks in one on `178e68d5d` (91), and in four on `f9eb1b7cf` (7, 69, 91 and 94). Only seed 7 was traced.
+**Fix** [An epoch bears its owner's token](../epoch-tokens.md), in Tern's own store, in PostgreSQL and in the simulator's store. Under any other token a batch or a check is stale, and a read fails.
 
-**Fix** Two cases take its place, with the same seeds, checker and bounds. In both, the member runs on unfenced, and must set its log aside.
+**Cost** Four bytes for each batch, check and read, and five for shards below 128. No further message or sync.
 
-| case | against the old script |
-| --- | --- |
-| `aMemberThatRanOnAfterItWasDeclaredGoneSetsItsLogAside` | eu-1 loses its power, and keeps its disk. Every client runs throughout. No loss is accepted, so every answer binds. |
-| `aMemberThatRanOnBesideAnOldDiskSetsAsideWhatTheGroupGaveUp` | The same faults and accepted loss. eu-2's clients hold still from a second before the copy until the cut, and then go on with the epochs that they had. The script now also waits until each shard has confirmed something that will be lost. |
-
-Neither has an owner of a lost epoch that outlives the loss. That is the one thing that the old script had and these lack.
-
-**Test** Each passes seeds 1 to 100, and fails all of its ten with the planted bug `store-gone-keeps-the-term`, as the old one did.
-Neither they nor the old one notice `store-runs-through-loss`, `store-keeps-given-up-entries` or `store-votes-past-a-loss`. Another case of the class catches the first two. None of its 25 plain cases catches the third, and its parameterized ones were not tried.
-
-| option | why not |
-| --- | --- |
-| Only fence the member | `aMemberThatWasDeclaredGoneBesideAnOldDiskKeepsWhatOnlyItHeld` does that, and no replica would then run through the jump. |
-| Have the checker excuse the old owner | It would hide the same answer where it is a fault. |
-| Skip epochs whenever a member is declared gone | Shards take such a skip for a loss, though one bad disk loses nothing. That was [S180](S180-a-gone-member-counts-as-a-loss.md). |
-
-**Left** The fence ends only the gone node's host. A host on another node could keep a lost epoch through the same two bad disks, if it is cut off meanwhile.
-Real hosts have guards that the store's simulated client lacks: [witnesses](../witnesses.md), and a stop at a commit that comes too early or at [an epoch granted again](S40-an-epoch-granted-again.md).
-Whether those always stop the region before such a host has a batch confirmed was not tested. If they do not, each batch could name the cold start under which its epoch was granted, and the group could refuse any other.
-
-**Found by** A whole run of the tests.
+**Test** `StoreContract#takesNothingUnderTheRightEpochAndAnotherToken`, on all three stores. `StoreRegressionTest#anOwnerOfALostEpochHasNothingConfirmed` is the script that forked, unchanged.
+`PostgresStoreIT` has an epoch that is granted again, and tables from before there were tokens. The planted bug is `T9601-any-token-will-do`.
