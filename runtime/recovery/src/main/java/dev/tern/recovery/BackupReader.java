@@ -86,7 +86,7 @@ public record BackupReader(BackupFolder folder, BackupManifest manifest) {
 
   /** An actor as a restore would leave it: with its part of a trade that it had yet to hear of. */
   private ActorRow settledRow(ShardBackup snapshot, ActorId actor) {
-    ActorRow stored = snapshot.row(actor);
+    ActorRow stored = snapshot.row(actor, manifest.startedAt().toEpochMilli());
     if (!(snapshot.trades(actor).committedChange(this::tradesOf) instanceof byte[] change)) {
       return stored;
     }

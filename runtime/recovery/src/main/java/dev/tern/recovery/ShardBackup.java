@@ -275,10 +275,10 @@ final class ShardBackup {
         : 0;
   }
 
-  ActorRow row(ActorId held) {
+  ActorRow row(ActorId held, long atMs) {
     StoredState image = image(held);
     return ActorRow.of(held, version(held), LiveState.hasEnded(image.state()), image.state())
-        .withLeases(OwnershipHeader.leasesIn(image.header()));
+        .withLeases(OwnershipHeader.leasesIn(held, image.header(), atMs));
   }
 
   Stream<Store.Entry> tradeRecords() {

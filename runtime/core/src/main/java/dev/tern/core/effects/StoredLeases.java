@@ -28,30 +28,16 @@ public final class StoredLeases {
     return new String(header, StandardCharsets.ISO_8859_1).contains(PresenceLeases.PREFIX);
   }
 
-  /** Takes the leases alone out of what {@link ActorEffects#writeHeader} wrote. */
-  public static byte[] in(Input header, boolean hasTrades) {
-    return pack(
-        StoredReminders.in(header, hasTrades).stream().filter(StoredLeases::isJoined).toList());
-  }
-
   /** Picks them from an actor's reminders, the earliest first, as they were at a time. */
   public static byte[] among(ActorId actor, Collection<Reminder> reminders, long atMs) {
     List<Reminder> kept = new ArrayList<>();
     for (Reminder it : reminders) {
-      if (isJoined(it)) {
+      if (PresenceLeases.isLease(it) && it.phase() != Reminder.Phase.UNJOINED) {
         kept.add(it);
       } else if (it.dueMs() <= atMs && changesTheState(actor, it)) {
         kept.add(new Reminder("%s%08d".formatted(OVERDUE, kept.size()), 0, it.letter()));
       }
     }
-    return pack(kept);
-  }
-
-  private static boolean isJoined(Reminder it) {
-    return PresenceLeases.isLease(it) && it.phase() != Reminder.Phase.UNJOINED;
-  }
-
-  private static byte[] pack(List<Reminder> kept) {
     return kept.isEmpty()
         ? StoredState.NO_BYTES
         : new Output().writeList(kept, StoredLeases::write).toBytes();

@@ -117,7 +117,8 @@ final class ChangeLookup {
           offer(
               page.entries().isEmpty()
                   ? ActorRow.unsettled(actor)
-                  : OwnershipHeader.rowOrUnsettled(actor, page.entries().getFirst().value()));
+                  : OwnershipHeader.rowOrUnsettled(
+                      actor, page.entries().getFirst().value(), OwnershipHeader.LEASES_ALONE));
           lookOn();
         });
   }

@@ -150,6 +150,7 @@ final class ShardScans {
   /** Returns how many of the page's bytes were in the range. */
   private int sift(Store.Page page, ScanRange range, List<ActorRow> rows) {
     Lineage lineage = Lineage.of(topology());
+    long atMs = range.states() ? shard.host().regionClock().nowMs() : OwnershipHeader.LEASES_ALONE;
     StoredCallFilter calls =
         range.calls() instanceof CallSearch it && !page.entries().isEmpty()
             ? new StoredCallFilter(it, topology().schemas().latest())
@@ -162,7 +163,7 @@ final class ShardScans {
             calls != null
                 ? calls.rowOf(actor, entry)
                 : range.asleepIn() == 0
-                    ? OwnershipHeader.rowOrUnsettled(actor, entry.value())
+                    ? OwnershipHeader.rowOrUnsettled(actor, entry.value(), atMs)
                     : OwnershipHeader.rowIfAsleepIn(range.asleepIn(), actor, entry.value());
         if (row != null) {
           rows.add(row.withStateIf(range.states()).readIn(lineage));

@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * OwnedActor}'s part follows.
  */
 public record OwnershipHeader(Standing standing, Location location) {
+  /** For a row that is only shown: a time by which no reminder was due. It spares most a parse. */
+  public static final long LEASES_ALONE = Long.MIN_VALUE;
+
   /** Ordinals are on disk. */
   public enum Standing {
     /** Not here. The location is the best that is known. */
@@ -73,7 +76,7 @@ public record OwnershipHeader(Standing standing, Location location) {
   }
 
   /** A stored actor or pointer, as an operator sees it. A claim alone says nothing of an actor. */
-  static ActorRow rowOf(ActorId actor, StoredState image) {
+  static ActorRow rowOf(ActorId actor, StoredState image, long atMs) {
     Input in = new Input(image.header());
     OwnershipHeader header = read(in);
     if (header.standing != Standing.RESIDENT && header.location.generation() > 1) {
@@ -85,15 +88,15 @@ public record OwnershipHeader(Standing standing, Location location) {
       return ActorRow.unsettled(actor);
     }
     return ActorRow.of(actor, version, LiveState.hasEnded(image.state()), image.state())
-        .withLeases(leasesIn(image.header()));
+        .withLeases(version == 0 ? StoredState.NO_BYTES : leasesIn(actor, image.header(), atMs));
   }
 
   /**
    * As {@link #rowOf}. A damaged row must be asked for by name, which is refused with the reason.
    */
-  public static ActorRow rowOrUnsettled(ActorId actor, byte[] stored) {
+  public static ActorRow rowOrUnsettled(ActorId actor, byte[] stored, long atMs) {
     try {
-      return rowOf(actor, StoredState.load(stored));
+      return rowOf(actor, StoredState.load(stored), atMs);
     } catch (RuntimeException _) {
       return ActorRow.unsettled(actor);
     }
@@ -138,11 +141,13 @@ public record OwnershipHeader(Standing standing, Location location) {
         .toList();
   }
 
-  /** The {@link ActorRow#leases} in the header of a stored actor. */
-  public static byte[] leasesIn(byte[] header) {
-    return StoredLeases.mayBeIn(header)
-        ? effectsIn(header, StoredLeases::in).orElse(StoredState.NO_BYTES)
-        : StoredState.NO_BYTES;
+  /** The {@link ActorRow#leases} in the header of a stored actor, as of a time. */
+  public static byte[] leasesIn(ActorId actor, byte[] header, long atMs) {
+    return atMs == LEASES_ALONE && !StoredLeases.mayBeIn(header)
+        ? StoredState.NO_BYTES
+        : effectsIn(header, StoredReminders::in)
+            .map(it -> StoredLeases.among(actor, it, atMs))
+            .orElse(StoredState.NO_BYTES);
   }
 
   /** Given the header of a stored actor. */

@@ -309,7 +309,9 @@ public final class OwnershipRecord extends Activation {
 
   /** The actor as of the open batch, as an operator sees it. */
   public ActorRow row() {
-    return occupied() ? OwnershipHeader.rowOf(id, image()) : ActorRow.unsettled(id);
+    return occupied()
+        ? OwnershipHeader.rowOf(id, image(), OwnershipHeader.LEASES_ALONE)
+        : ActorRow.unsettled(id);
   }
 
   /** Lists the actor for the change feed if a trade holds it. */

@@ -351,8 +351,7 @@ public abstract class StoreContract {
             .mapToObj(n -> new Batch(shard, 1, n).append("log", n + ","))
             .toList();
 
-    List<Result<int[]>> results =
-        together(batches.stream().map(this::committing).toList());
+    List<Result<int[]>> results = together(batches.stream().map(this::committing).toList());
     // Order is usual, not promised: one that overtook another fails, and is sent again.
     IntStream.range(0, batches.size())
         .filter(i -> results.get(i) instanceof Result.Failed)
