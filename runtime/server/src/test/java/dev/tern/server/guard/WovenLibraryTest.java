@@ -84,8 +84,9 @@ final class WovenLibraryTest {
           static final CompletableFuture<?> DONE = CompletableFuture.completedFuture(0);
           public Object get() { return %s; }
         }
-        """;
-    Path file = Files.writeString(app.resolve("Library.java"), source.formatted(expression));
+        """
+            .formatted(expression);
+    Path file = Files.writeString(app.resolve("Library.java"), source);
     assertThat(
             ToolProvider.getSystemJavaCompiler()
                 .run(null, null, null, "-proc:none", file.toString()))
