@@ -7,15 +7,20 @@ import dev.tern.core.ActorId;
 import dev.tern.core.Limits;
 import dev.tern.core.budget.BudgetShare;
 import dev.tern.core.budget.ByteBudget;
+import dev.tern.core.call.CallDates;
 import dev.tern.core.cluster.Cluster;
+import dev.tern.core.cluster.DateLeaps;
 import dev.tern.core.directory.Location;
 import dev.tern.core.link.ConfirmedKey;
+import dev.tern.core.link.ShardMessage.AskKeys;
+import dev.tern.core.link.ShardMessage.EarlierKeys;
 import dev.tern.core.shard.BloomFilter;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.ShardFlags;
 import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.state.ClientOutcomes;
 import dev.tern.core.state.RecordedUpdate;
+import dev.tern.core.state.StoredState;
 import dev.tern.core.store.Commit;
 import dev.tern.core.store.Store;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -23,22 +28,41 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.function.BiConsumer;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The chosen keys that other regions have had confirmed, for all of one shard's copies. A caller
  * may repeat such a key here. The update is then journaled, so that the sequencer gives it the
  * first verdict, but no view applies it to a prefix that has it already.
  *
- * <p>The keys come with the state that contains them, and are saved no later than it is.
+ * <p>The keys come with the state that contains them, and are saved no later than it is. A view
+ * runs a chosen key only if it is sure that its prefix lacks it. So no key is missing without a
+ * trace: those that were not sent are among the {@link KeyGaps}, those that had no room among the
+ * {@link EvictedKeys}, and only a call whose date is old can repeat one that has expired.
  */
 public final class ConfirmedKeys {
   /** What a view makes of a repeat. Only the sequencer has its result. */
   static final Answer NOT_RUN_AGAIN = new Answer.Confirmed(0, null);
 
+  static final Answer.Refused KEYS_MISSING =
+      new Answer.Refused(
+          Answer.Cause.REGION_UNREACHABLE,
+          "this region has yet to be told which idempotency keys the actor has had; try again shortly");
+
+  private static final Answer MAY_BE_EVICTED =
+      new Answer.Refused(
+          Answer.Cause.REGION_UNREACHABLE,
+          "this idempotency key may have been used through another region, and this one had no room to keep it; try again shortly, or there");
+
   /** For so long the sequencer surely takes a key for a repeat. */
   private static final long KEPT_MS = 1000L * ClientOutcomes.KEPT_S;
+
+  /** A repeat's date is at most so much later than the first call's. */
+  private static final long DATED_WITHIN_MS = DateLeaps.KEY_LASTS_MS + DateLeaps.SLACK_MS;
 
   private static final int PAGE_KEYS = 1024;
   private static final int PAGE_OPEN_MS = 60_000;
@@ -48,12 +72,23 @@ public final class ConfirmedKeys {
   /** The keys take one part in this many of the room for filters, which come first. */
   private static final int BUDGET_PARTS = 8;
 
-  private record Known(long version, long confirmedAtWallS) {}
+  /** What is known of the keys in one prefix. Any thread may use it. */
+  interface OfPrefix {
+    /**
+     * Null if a view may run the update, {@link #NOT_RUN_AGAIN} if the prefix has it, and otherwise
+     * why that cannot be told.
+     */
+    @Nullable Answer insteadOfRunning(RecordedUpdate update);
+  }
+
+  private record Known(long version, long confirmedAtWallS, Page page) {}
 
   private record Page(byte[] storeKey, long beganMs, LongArrayList hashes) {}
 
   private final Shard shard;
   private final BudgetShare memory;
+  private final KeyGaps gaps;
+  private final EvictedKeys evicted;
 
   /** Guarded by this, since a rebase may read it beside the loop. */
   private final Long2ObjectOpenHashMap<Known> byHash = new Long2ObjectOpenHashMap<>(0);
@@ -69,6 +104,8 @@ public final class ConfirmedKeys {
   public ConfirmedKeys(Shard shard) {
     this.shard = shard;
     this.memory = new BudgetShare(shard.host().budgets().keyFilters());
+    this.gaps = new KeyGaps(shard);
+    this.evicted = new EvictedKeys(shard);
     this.loaded = !shard.flags().has(ShardFlags.Flag.CONFIRMED_KEYS);
     if (!loaded) {
       load(StoreKeys.confirmedKeys(0));
@@ -76,19 +113,19 @@ public final class ConfirmedKeys {
   }
 
   /** Adds to the open batch those of a sequencer's keys that are news. */
-  public void add(ActorId actor, Location sequencer, List<ConfirmedKey> keys) {
+  public void add(ActorId actor, int era, List<ConfirmedKey> keys) {
     if (keys.isEmpty()) {
       return;
     }
-    long salt = saltOf(actor, sequencer);
+    long salt = saltOf(actor, era);
     long nowS = shard.host().regionClock().nowMs() / 1000;
     for (List<ConfirmedKey> left = keys; !left.isEmpty(); ) {
       Page page = openPage();
       int count = Math.min(left.size(), PAGE_KEYS - page.hashes().size());
       Output added = new Output();
       for (ConfirmedKey key : left.subList(0, count)) {
-        Known known = new Known(key.version(), Math.max(0, nowS - key.ageS()));
-        if (note(page, key.hash() ^ salt, known)) {
+        Known known = new Known(key.version(), Math.max(0, nowS - key.ageS()), page);
+        if (note(key.hash() ^ salt, known)) {
           added.writeLong(key.hash() ^ salt).writeVarLong(known.version());
           added.writeVarLong(known.confirmedAtWallS());
         }
@@ -102,9 +139,40 @@ public final class ConfirmedKeys {
     makeRoom();
   }
 
-  /** Tells the updates that a prefix of this version has already. Any thread may use the result. */
-  Predicate<RecordedUpdate> repeatsIn(ActorId actor, Location sequencer, long version) {
-    return update -> update.id().chosen() && isRepeat(update, saltOf(actor, sequencer), version);
+  /**
+   * Says that a copy is taking a state without all the keys of these versions, if there are any.
+   */
+  void lack(ActorId actor, Location sequencer, long afterVersion, long throughVersion) {
+    if (throughVersion > afterVersion && hasOtherRegions()) {
+      gaps.add(actor, sequencer.era(), afterVersion, throughVersion);
+      expireLater();
+    }
+  }
+
+  public void take(EarlierKeys answer) {
+    if (!shard.batchFull()) {
+      add(answer.actor(), answer.era(), answer.keys());
+      gaps.filled(answer);
+    }
+  }
+
+  OfPrefix of(ActorId actor, Location sequencer, long version) {
+    int era = sequencer.era();
+    boolean hasGap = gaps.anyIn(actor, era, version);
+    boolean mayHaveKeys = version > 0 && hasOtherRegions();
+    DateLeaps leaps = shard.meta().leaps();
+    return update ->
+        mayHaveKeys && update.id().chosen()
+            ? judge(update, saltOf(actor, era), version, hasGap, leaps)
+            : null;
+  }
+
+  /** Fetches an evicted key for which an update was refused, so that its retry is recognized. */
+  void askIfEvicted(Answer outcome, ActorId actor, int era, RecordedUpdate update) {
+    if (outcome.equals(MAY_BE_EVICTED)) {
+      SequencerReadClient.sendToAll(
+          shard, new AskKeys(actor, era, 0, 0, Long.MAX_VALUE, StoredState.NO_BYTES, update.id()));
+    }
   }
 
   /** Until then, no copy is loaded and no stand-in takes a chosen key. */
@@ -123,30 +191,67 @@ public final class ConfirmedKeys {
   /** Gives back its memory, because the epoch has ended. */
   public void discard() {
     memory.end();
+    evicted.discard();
   }
 
-  private synchronized boolean isRepeat(RecordedUpdate update, long salt, long version) {
-    return byHash.get(ConfirmedKey.hashOf(update.id()) ^ salt) instanceof Known it
-        && it.version() <= version
-        && update.wallMs() < 1000 * it.confirmedAtWallS() + KEPT_MS;
+  private synchronized @Nullable Answer judge(
+      RecordedUpdate update, long salt, long version, boolean hasGap, DateLeaps leaps) {
+    long hash = ConfirmedKey.hashOf(update.id()) ^ salt;
+    LongPredicate holds = confirmedAtS -> mayRepeat(update, leaps.shiftedMs(1000 * confirmedAtS));
+    if (byHash.get(hash) instanceof Known it && holds.test(it.confirmedAtWallS())) {
+      return it.version() <= version ? NOT_RUN_AGAIN : null;
+    }
+    if (update.isWithdrawal()) {
+      return null;
+    }
+    if (mayRepeat(update, update.wallMs() - KEPT_MS)) {
+      return CallDates.TOO_OLD;
+    }
+    return hasGap ? KEYS_MISSING : evicted.mayInclude(hash, holds) ? MAY_BE_EVICTED : null;
+  }
+
+  /** Whether a key that was confirmed at that time may name the same call as the update does. */
+  private static boolean mayRepeat(RecordedUpdate update, long confirmedAtMs) {
+    return update.wallMs() < confirmedAtMs + KEPT_MS
+        || (update.bornMs() != 0 && update.bornMs() <= confirmedAtMs + DATED_WITHIN_MS);
+  }
+
+  private boolean hasOtherRegions() {
+    return shard.host().cluster().topology().regions().size() > 1;
   }
 
   /** Returns whether it is news. A key that has been forgotten may be confirmed again. */
-  private synchronized boolean note(Page page, long hash, Known known) {
+  private synchronized boolean note(long hash, Known known) {
     if (byHash.get(hash) instanceof Known before && before.version() >= known.version()) {
       return false;
     }
     byHash.put(hash, known);
-    page.hashes().add(hash);
+    known.page().hashes().add(hash);
     memory.take(HEAP_BYTES_A_KEY);
     return true;
   }
 
   private synchronized void dropOldest() {
     Page page = pages.removeFirst();
-    page.hashes().forEach(byHash::remove);
-    memory.take(-(long) HEAP_BYTES_A_KEY * page.hashes().size());
+    forget(page, (_, _) -> {});
     shard.deleteLater(page.storeKey());
+  }
+
+  private synchronized void evictOldest() {
+    Page page = pages.removeFirst();
+    evicted.addPage(page.storeKey(), page.beganMs());
+    forget(page, (hash, known) -> evicted.addKey(hash, known.confirmedAtWallS()));
+  }
+
+  /** A key that has been confirmed again belongs to a later page. */
+  private void forget(Page page, BiConsumer<Long, Known> forgotten) {
+    for (long hash : page.hashes()) {
+      if (byHash.get(hash) instanceof Known known
+          && Arrays.equals(known.page().storeKey(), page.storeKey())) {
+        forgotten.accept(hash, byHash.remove(hash));
+      }
+    }
+    memory.take(-(long) HEAP_BYTES_A_KEY * page.hashes().size());
   }
 
   private Page openPage() {
@@ -167,12 +272,12 @@ public final class ConfirmedKeys {
     while (pages.size() > 1
         && budget.usedBytes() > mostBytes
         && memory.takenBytes() > mostBytes / Limits.SHARDS) {
-      dropOldest();
+      evictOldest();
     }
   }
 
   private void expireLater() {
-    if (!expiring && !pages.isEmpty()) {
+    if (!expiring && !isEmpty()) {
       expiring = true;
       shard.schedule(PAGE_OPEN_MS, this::expire);
     }
@@ -181,20 +286,27 @@ public final class ConfirmedKeys {
   private void expire() {
     expiring = false;
     long sinceMs = shard.host().loop().millis() - KEPT_MS - PAGE_OPEN_MS;
-    while (pages.peekFirst() instanceof Page oldest
-        && oldest.beganMs() < sinceMs
-        && inTouchSince(sinceMs)) {
-      dropOldest();
-    }
-    if (pages.isEmpty() && loaded) {
+    expireBefore(sinceMs);
+    if (isEmpty() && loaded) {
       shard.flags().lower(ShardFlags.Flag.CONFIRMED_KEYS);
     }
-    trim();
     expireLater();
   }
 
-  private synchronized void trim() {
+  private synchronized void expireBefore(long sinceMs) {
+    if (inTouchSince(sinceMs)) {
+      while (pages.peekFirst() instanceof Page oldest && oldest.beganMs() < sinceMs) {
+        dropOldest();
+      }
+      evicted.expireBefore(sinceMs);
+      gaps.expireBefore(sinceMs);
+    }
+    evicted.makeRoomBefore(sinceMs);
     byHash.trim(2 * byHash.size());
+  }
+
+  private boolean isEmpty() {
+    return pages.isEmpty() && evicted.isEmpty() && gaps.isEmpty();
   }
 
   /** Otherwise a repeat may still wait in a journal. */
@@ -208,15 +320,19 @@ public final class ConfirmedKeys {
   }
 
   private void load(byte[] from) {
-    shard.scan(from, StoreKeys.confirmedKeys(Long.MAX_VALUE), SCAN_BYTES, this::restore);
+    shard.scan(from, StoreKeys.keyGap(shard.ticketBeforeEpoch()), SCAN_BYTES, this::restore);
   }
 
   private void restore(Store.Page found) {
     for (Store.Entry entry : found.entries()) {
+      if (Arrays.compareUnsigned(entry.key(), StoreKeys.keyGap(0)) >= 0) {
+        gaps.restore(entry);
+        continue;
+      }
       Page page = new Page(entry.key(), shard.host().loop().millis(), new LongArrayList());
       pages.add(page);
       for (Input in = new Input(entry.value()); in.remaining() > 0; ) {
-        note(page, in.readLong(), new Known(in.readVarLong(), in.readVarLong()));
+        note(in.readLong(), new Known(in.readVarLong(), in.readVarLong(), page));
       }
     }
     makeRoom();
@@ -231,7 +347,7 @@ public final class ConfirmedKeys {
   }
 
   /** A restored sequencer uses its versions again, and has forgotten its keys. */
-  private static long saltOf(ActorId actor, Location sequencer) {
-    return HashCommon.mix(BloomFilter.hash(actor.bytes()) + sequencer.era());
+  private static long saltOf(ActorId actor, int era) {
+    return HashCommon.mix(BloomFilter.hash(actor.bytes()) + era);
   }
 }

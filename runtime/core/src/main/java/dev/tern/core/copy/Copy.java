@@ -356,7 +356,7 @@ public final class Copy extends Activation {
    * all of it. Nothing of it is shown or told until that batch is confirmed.
    */
   public boolean takeAtOnce(Push push) {
-    confirmedKeys.add(id, push.sequencer(), push.keys());
+    confirmedKeys.add(id, push.sequencer().era(), push.keys().keys());
     return !use.tooOldToFollow()
         && image().header().length <= LARGE_BYTES
         && pushes.takeAtOnce(push);

@@ -53,6 +53,7 @@ public final class IdleCopyPush extends RestingSave<Copy> {
     if (!subscription.isSteadyUnder(push)
         || CopyUse.tooOldToFollow(shard, header.usedAtS())
         || push.version() <= header.version()
+        || push.keys().omittedThrough() > header.version()
         || push.position() != header.position()
         || push.position() != header.statePosition()
         || !prefix.leadsTo(push)

@@ -140,7 +140,7 @@ final class PushedState {
   /** Takes a push that follows on, unless its checksum differs. */
   boolean take(Push push) {
     boolean longer = push.version() > received.version() || push.position() > position;
-    if (!received.advance(push)) {
+    if (!advance(push)) {
       return false;
     }
     boolean verdicts = push.position() > Math.max(decided(), pushedVerdicts);
@@ -176,7 +176,7 @@ final class PushedState {
       return false;
     }
     early.add(push.verdicts());
-    if (early.reach() != push.position() || !received.advance(push)) {
+    if (early.reach() != push.position() || !advance(push)) {
       early.clear();
       return false;
     }
@@ -187,6 +187,16 @@ final class PushedState {
     position = push.position();
     pushedVerdicts = position;
     unconfirmedSerial = serial;
+    return true;
+  }
+
+  private boolean advance(Push push) {
+    long before = received.version();
+    if (!received.advance(push)) {
+      return false;
+    }
+    copy.confirmedKeys().lack(copy.id(), push.sequencer(), before, push.keys().omittedThrough());
+    floor.noteKeyAt(push.keys().lastVersion());
     return true;
   }
 
@@ -208,6 +218,9 @@ final class PushedState {
     if (floor.above(copy.sequencer(), shown.version()) instanceof ShownState least) {
       copy.learn(least.sequencer());
       if (least.state() instanceof byte[] state) {
+        copy.confirmedKeys()
+            .lack(copy.id(), least.sequencer(), received.version(), least.lastKeyVersion());
+        floor.noteKeyAt(least.lastKeyVersion());
         catchUpWith(least.version(), least.position(), state);
       }
       showUnsaved();

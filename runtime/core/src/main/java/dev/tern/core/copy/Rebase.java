@@ -1,5 +1,7 @@
 package dev.tern.core.copy;
 
+import static dev.tern.core.copy.ConfirmedKeys.KEYS_MISSING;
+
 import dev.tern.api.spi.Answer;
 import dev.tern.core.Check;
 import dev.tern.core.port.Loop;
@@ -10,7 +12,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +47,8 @@ final class Rebase {
     SPILLED,
     STOPPED,
     OVERFULL,
+    /** The prefix may or may not have an update already. */
+    KEY_IN_DOUBT,
     /** This host cannot load the prefix or run an update, for the reason of {@link #objection}. */
     UNFIT
   }
@@ -54,7 +57,7 @@ final class Rebase {
   private final Journal journal;
   private final TentativeState draft;
   private final LongPredicate givenUp;
-  private final Predicate<RecordedUpdate> inPrefix;
+  private final ConfirmedKeys.OfPrefix keys;
 
   /** Spilled batches, which are kept only until they have been applied. */
   private final ArrayDeque<UpdateBatch> readBack = new ArrayDeque<>(0);
@@ -75,7 +78,7 @@ final class Rebase {
 
   /**
    * The draft has the updates up to {@code position}. {@code givenUp} tells the positions of
-   * updates that count as failing, and are not run. Nor is a repeat that is {@code inPrefix}.
+   * updates that count as failing, and are not run. Nor is a repeat that the prefix has.
    */
   Rebase(
       Loop loop,
@@ -83,8 +86,8 @@ final class Rebase {
       TentativeState draft,
       long position,
       LongPredicate givenUp,
-      Predicate<RecordedUpdate> inPrefix) {
-    this.inPrefix = inPrefix;
+      ConfirmedKeys.OfPrefix keys) {
+    this.keys = keys;
     this.loop = loop;
     this.journal = journal;
     this.draft = draft;
@@ -234,7 +237,7 @@ final class Rebase {
         return Halt.STOPPED;
       }
       if (objection != null) {
-        return Halt.UNFIT;
+        return objection.equals(KEYS_MISSING) ? Halt.KEY_IN_DOUBT : Halt.UNFIT;
       }
       objection = draft.refusal(MOST_STATES);
       if (objection != null) {
@@ -263,7 +266,9 @@ final class Rebase {
     UpdateBatch source = Objects.requireNonNull(batch);
     int index = (int) (++position - source.first());
     RecordedUpdate update = Objects.requireNonNull(updates).next();
-    if (!givenUp.test(position) && !inPrefix.test(update)) {
+    if (keys.insteadOfRunning(update) instanceof Answer instead) {
+      objection = instead.equals(ConfirmedKeys.NOT_RUN_AGAIN) ? null : KEYS_MISSING;
+    } else if (!givenUp.test(position)) {
       objection =
           switch (draft.apply(update, source, index)) {
             case Answer.Refused it -> it;

@@ -48,9 +48,14 @@ final class Receipts {
     return StoreKeys.memory(id, shard.host().cluster().region(), call);
   }
 
-  /** Whether no attempt before this one can have borne its named id. */
-  static boolean unheardOf(CallMessage.Call call) {
-    return call.id().drawn() && !call.repeated();
+  /**
+   * Whether no earlier epoch can have had a call's named id. Even a first attempt may come after
+   * its retry, so the call must be younger than this epoch.
+   */
+  boolean unheardOf(CallMessage.Call call) {
+    return call.id().drawn()
+        && !call.repeated()
+        && shard.forgotten().dateMs() - call.bornMs() < shard.outcomes().openForMs();
   }
 
   void recall(CallMessage.Call named, Consumer<@Nullable StoredOutcome> then) {

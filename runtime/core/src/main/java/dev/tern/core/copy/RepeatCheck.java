@@ -66,7 +66,7 @@ record RepeatCheck(
     OutcomeStore.Lookup lookup =
         shard
             .outcomes()
-            .lookUp(receipts.key(attempt.call().id()), Receipts.unheardOf(attempt.call()));
+            .lookUp(receipts.key(attempt.call().id()), receipts.unheardOf(attempt.call()));
     if (!lookup.known()) {
       lookup.whenKnown(copy.pinned(() -> queues.resume(stream, copy)));
     }

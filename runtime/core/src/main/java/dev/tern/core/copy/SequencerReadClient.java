@@ -1,6 +1,7 @@
 package dev.tern.core.copy;
 
 import dev.tern.core.ActorId;
+import dev.tern.core.link.ShardMessage.AboutActor;
 import dev.tern.core.link.ShardMessage.Glance;
 import dev.tern.core.shard.Shard;
 
@@ -10,10 +11,13 @@ final class SequencerReadClient {
 
   static void sendToAll(Shard shard, ActorId actor, long version) {
     long nowMs = shard.host().loop().millis();
-    Glance glance = new Glance(actor, shard.nextTicket(), version, shard.epoch(), nowMs);
-    shard.send(shard.host().cluster().region(), glance);
+    sendToAll(shard, new Glance(actor, shard.nextTicket(), version, shard.epoch(), nowMs));
+  }
+
+  static void sendToAll(Shard shard, AboutActor question) {
+    shard.send(shard.host().cluster().region(), question);
     shard.host().links().others().stream()
         .filter(region -> shard.reaches(region.id()))
-        .forEach(region -> shard.send(region.id(), glance));
+        .forEach(region -> shard.send(region.id(), question));
   }
 }

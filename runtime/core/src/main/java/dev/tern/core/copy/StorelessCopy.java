@@ -142,7 +142,7 @@ public final class StorelessCopy {
       // It answers an earlier stand-in, and may lack what the region has shown since.
       return;
     }
-    if (!next.keys().isEmpty() && shard.batchFull()) {
+    if (next.keys().lastVersion() > 0 && shard.batchFull()) {
       return;
     }
     boolean restored = glimpse != null && next.sequencer().era() != glimpse.sequencer().era();
@@ -176,15 +176,19 @@ public final class StorelessCopy {
   private boolean rebase(Glimpse next, byte[] state) {
     byte[] before = prefix.state();
     prefix.restore(next.version(), state);
-    copy.confirmedKeys().add(copy.id(), next.sequencer(), next.keys());
+    long versionBefore = glimpse == null ? 0 : glimpse.version();
+    ConfirmedKeys keys = copy.confirmedKeys();
+    keys.add(copy.id(), next.sequencer().era(), next.keys().keys());
+    keys.lack(copy.id(), next.sequencer(), versionBefore, next.keys().omittedThrough());
+    floor.noteKeyAt(next.keys().lastVersion());
     StorelessView rebased =
         StorelessView.of(
             loop,
             prefix.instantiate(),
-            copy.confirmedKeys().repeatsIn(copy.id(), next.sequencer(), next.version()),
+            () -> keys.of(copy.id(), next.sequencer(), next.version()),
             accepted.values());
     if (rebased == null) {
-      prefix.restore(glimpse == null ? 0 : glimpse.version(), before);
+      prefix.restore(versionBefore, before);
       stuck = true;
       return false;
     }
@@ -239,7 +243,7 @@ public final class StorelessCopy {
 
   void serveWaiting() {
     if (view == null && !stuck && awaitedLongEnough() && neverShown()) {
-      view = StorelessView.of(loop, prefix.instantiate(), _ -> false, List.of());
+      view = StorelessView.of(loop, prefix.instantiate(), () -> _ -> null, List.of());
     }
 
     boolean mayShow = !floor.awaitsNeighbour() || aCallIsShortOfTime();
@@ -355,6 +359,8 @@ public final class StorelessCopy {
     Answer outcome = state.unreadable();
     outcome = outcome != null ? outcome : state.refusalOfArguments(update);
     outcome = outcome != null ? outcome : view().apply(update);
+    copy.confirmedKeys()
+        .askIfEvicted(outcome, copy.id(), glimpse == null ? 0 : glimpse.sequencer().era(), update);
     teller.runs().pauseIfStopped(state, attempt);
     return switch (CopyCallHandler.refusalIfStopped(state) instanceof Answer it ? it : outcome) {
       case Answer.Confirmed it -> accept(attempt, update, it.result(), null);
@@ -374,7 +380,7 @@ public final class StorelessCopy {
     return call.id().named()
         ? !shard.host().unjournaledKeys().include(call)
             && (!call.id().chosen() || copy.confirmedKeys().loaded())
-            && shard.outcomes().surelyAbsent(receipts.key(call.id()), Receipts.unheardOf(call))
+            && shard.outcomes().surelyAbsent(receipts.key(call.id()), receipts.unheardOf(call))
         : position != null
             && call.pooling() == null
             && !call.repeated()

@@ -5,7 +5,7 @@ import dev.tern.core.port.Loop;
 import dev.tern.core.state.LiveState;
 import dev.tern.core.state.RecordedUpdate;
 import java.util.Collection;
-import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,11 +17,11 @@ final class StorelessView {
 
   private final Loop loop;
   private final LiveState state;
-  private final Predicate<RecordedUpdate> inPrefix;
+  private final Supplier<ConfirmedKeys.OfPrefix> keys;
   private long spentNanos;
 
-  private StorelessView(Loop loop, LiveState prefix, Predicate<RecordedUpdate> inPrefix) {
-    this.inPrefix = inPrefix;
+  private StorelessView(Loop loop, LiveState prefix, Supplier<ConfirmedKeys.OfPrefix> keys) {
+    this.keys = keys;
     this.loop = loop;
     this.state = prefix;
   }
@@ -30,15 +30,16 @@ final class StorelessView {
   static @Nullable StorelessView of(
       Loop loop,
       LiveState prefix,
-      Predicate<RecordedUpdate> inPrefix,
+      Supplier<ConfirmedKeys.OfPrefix> keys,
       Collection<StorelessCopy.Accepted> accepted) {
-    StorelessView view = new StorelessView(loop, prefix, inPrefix);
+    StorelessView view = new StorelessView(loop, prefix, keys);
     if (prefix.unreadable() != null) {
       return null;
     }
     for (StorelessCopy.Accepted each : accepted) {
       Answer outcome = view.apply(each.update());
       if (outcome instanceof Answer.Refused
+          || outcome instanceof Answer.InDoubt
           || prefix.stop() != null
           || view.spentNanos > 2 * MOST_NANOS) {
         return null;
@@ -59,8 +60,8 @@ final class StorelessView {
   }
 
   Answer apply(RecordedUpdate update) {
-    if (inPrefix.test(update)) {
-      return ConfirmedKeys.NOT_RUN_AGAIN;
+    if (update.id().chosen() && keys.get().insteadOfRunning(update) instanceof Answer instead) {
+      return instead;
     }
     long startNanos = loop.nanos();
     Answer outcome = state.apply(update);

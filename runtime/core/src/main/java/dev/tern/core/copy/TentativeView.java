@@ -12,7 +12,6 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongPredicate;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -216,8 +215,11 @@ final class TentativeView implements RebaseRunner.Listener {
   Answer apply(RecordedUpdate update) {
     TentativeState draft = Objects.requireNonNull(view);
     snapshot = null;
-    if (update.id().named() && repeatsIn(draft).test(update)) {
-      return ConfirmedKeys.NOT_RUN_AGAIN;
+    if (update.id().chosen() && keysOf(draft).insteadOfRunning(update) instanceof Answer instead) {
+      activation
+          .confirmedKeys()
+          .askIfEvicted(instead, activation.id(), subscription.sequencer().era(), update);
+      return instead;
     }
     UpdateBatch.Builder batch = journal.joining();
     long startNanos = callsAreTimed ? 0 : loop.nanos();
@@ -375,15 +377,15 @@ final class TentativeView implements RebaseRunner.Listener {
         snapshot == null
             ? new TentativeState(loop, prefix.get(), position)
             : snapshot.state().get();
-    Rebase next = new Rebase(loop, journal, draft, position, givenUp(), repeatsIn(draft));
+    Rebase next = new Rebase(loop, journal, draft, position, givenUp(), keysOf(draft));
     running = new RebaseRunner(shard, activation, journal, next, !checkpointStopped, this);
     return running;
   }
 
-  private Predicate<RecordedUpdate> repeatsIn(TentativeState draft) {
+  private ConfirmedKeys.OfPrefix keysOf(TentativeState draft) {
     return activation
         .confirmedKeys()
-        .repeatsIn(activation.id(), subscription.sequencer(), draft.baseVersion());
+        .of(activation.id(), subscription.sequencer(), draft.baseVersion());
   }
 
   /** Any thread may use the result. */
@@ -408,6 +410,12 @@ final class TentativeView implements RebaseRunner.Listener {
       case OVERFULL -> {
         running = null;
         obstacle = own.objection();
+      }
+      case KEY_IN_DOUBT -> {
+        // The old view serves on, until the keys have come or the prefix has that update.
+        obstacle = own.objection();
+        restUntilMs = loop.millis() + LEAST_REST_MS + (loop.millis() - begunAtMs);
+        abandon();
       }
       case UNFIT -> {
         snapshot = null;

@@ -20,6 +20,7 @@ final class ViewFloor {
   private final Shard shard;
   private final ActorId id;
   private final Runnable resume;
+  private long lastKeyVersion;
   private long offers;
   private long answeredOffers;
 
@@ -45,10 +46,23 @@ final class ViewFloor {
         : null;
   }
 
+  /** Says that the states from this version on rest on a key which the store may lack. */
+  void noteKeyAt(long version) {
+    lastKeyVersion = Math.max(lastKeyVersion, version);
+  }
+
   /** Call this before a state that the store may lack can be seen. */
   void raise(Location sequencer, long version, long position, byte[] state) {
     long offer = ++offers;
-    ShownState shown = new ShownState(id, shard.epoch(), sequencer, version, position, state);
+    ShownState shown =
+        new ShownState(
+            id,
+            shard.epoch(),
+            sequencer,
+            version,
+            position,
+            Math.min(lastKeyVersion, version),
+            state);
     shard.host().mirror().offer(shown, _ -> shard.run(() -> endWait(offer)));
   }
 

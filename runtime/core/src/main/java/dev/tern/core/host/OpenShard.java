@@ -404,6 +404,7 @@ final class OpenShard {
           copy.take(glimpse);
         }
       }
+      case ShardMessage.EarlierKeys keys -> confirmedKeys.take(keys);
       case ShardMessage.Unused unused -> {
         if (copies.active(unused.actor()) instanceof Copy copy) {
           copy.isUnusedIn(from);
@@ -451,7 +452,7 @@ final class OpenShard {
 
   private void passToCopy(ShardMessage.ToCopy news) {
     if (news instanceof ShardMessage.Push push) {
-      confirmedKeys.add(push.actor(), push.sequencer(), push.keys());
+      confirmedKeys.add(push.actor(), push.sequencer().era(), push.keys().keys());
     }
     boolean watched = topics != null && topics.watches(news.actor());
     if (!savesAtRest(news, watched)) {

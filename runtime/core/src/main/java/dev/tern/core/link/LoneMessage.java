@@ -11,6 +11,8 @@ import java.util.function.Predicate;
  * those until it has left.
  */
 final class LoneMessage implements HostLink.Source {
+  private static final int FEW_KEYS = 64;
+
   private final ShardEnvelope envelope;
   private final List<Object> identity;
   private final Predicate<HostLink> isItsWay;
@@ -18,15 +20,16 @@ final class LoneMessage implements HostLink.Source {
 
   LoneMessage(ShardEnvelope envelope, Predicate<HostLink> isItsWay) {
     this.envelope = envelope;
-    this.identity =
-        List.of(envelope.body() instanceof Handover, ((AboutActor) envelope.body()).actor());
+    this.identity = List.of(envelope.body().getClass(), ((AboutActor) envelope.body()).actor());
     this.isItsWay = isItsWay;
   }
 
-  /** About the size of a message that carries a whole state, or 0 for any other. */
+  /** About the size of a message that carries a whole state or many keys, or 0 for any other. */
   static int bytesOf(ShardMessage body) {
     return switch (body) {
       case Glimpse it when it.state() instanceof byte[] state -> state.length;
+      case ShardMessage.EarlierKeys it when it.keys().size() > FEW_KEYS ->
+          ConfirmedKey.BYTES * it.keys().size();
       case Handover it ->
           it.header().length
               + it.state().length

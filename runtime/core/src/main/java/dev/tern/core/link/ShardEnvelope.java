@@ -165,7 +165,7 @@ public record ShardEnvelope(int from, int to, int shard, CommitStamp postmark, S
         out.writeList(it.steps(), ShardEnvelope::writeStep).writeVarLong(it.position());
         out.writeList(it.verdicts(), ShardEnvelope::writePage);
         out.writeBoolean(it.heavy()).writeVarLong(it.storeLagMs());
-        out.writeList(it.keys(), ConfirmedKey::write);
+        it.keys().write(out);
       }
       case ShardMessage.Glance it ->
           begin(50, it, out)
@@ -180,7 +180,22 @@ public record ShardEnvelope(int from, int to, int shard, CommitStamp postmark, S
           out.writeBytes(it.state());
         }
         out.writeVarLong(it.epoch()).writeLong(it.askedMs());
-        out.writeList(it.keys(), ConfirmedKey::write);
+        it.keys().write(out);
+      }
+      case ShardMessage.AskKeys it -> {
+        begin(54, it, out).writeVarLong(it.era()).writeVarLong(it.ticket());
+        out.writeVarLong(it.afterVersion()).writeVarLong(it.throughVersion());
+        out.writeBytes(it.from()).writeBoolean(it.only() != null);
+        if (it.only() != null) {
+          it.only().write(out);
+        }
+      }
+      case ShardMessage.EarlierKeys it -> {
+        begin(55, it, out).writeVarLong(it.era()).writeVarLong(it.ticket());
+        out.writeList(it.keys(), ConfirmedKey::write).writeBoolean(it.next() != null);
+        if (it.next() != null) {
+          out.writeBytes(it.next());
+        }
       }
       case ShardMessage.Unused it -> begin(52, it, out);
       case ShardMessage.LastClaim it -> it.position().write(begin(53, it, out));
@@ -267,7 +282,7 @@ public record ShardEnvelope(int from, int to, int shard, CommitStamp postmark, S
               in.readList(Input::readBytes),
               in.readBoolean(),
               in.readVarLong(),
-              in.readList(ConfirmedKey::read));
+              KeyNews.read(in));
       case 13 -> new Unborn(ActorId.read(in), Location.read(in));
       case 35 -> new ShardMessage.Locate(ActorId.read(in));
       case 14 -> new Ahead(ActorId.read(in), in.readList(Input::readBytes));
@@ -315,7 +330,23 @@ public record ShardEnvelope(int from, int to, int shard, CommitStamp postmark, S
               in.readBoolean() ? in.readBytes() : null,
               in.readVarLong(),
               in.readLong(),
-              in.readList(ConfirmedKey::read));
+              KeyNews.read(in));
+      case 54 ->
+          new ShardMessage.AskKeys(
+              ActorId.read(in),
+              in.readVarInt(),
+              in.readVarLong(),
+              in.readVarLong(),
+              in.readVarLong(),
+              in.readBytes(),
+              in.readBoolean() ? CallId.read(in) : null);
+      case 55 ->
+          new ShardMessage.EarlierKeys(
+              ActorId.read(in),
+              in.readVarInt(),
+              in.readVarLong(),
+              in.readList(ConfirmedKey::read),
+              in.readBoolean() ? in.readBytes() : null);
       case 53 -> new ShardMessage.LastClaim(ActorId.read(in), ClaimPosition.read(in));
       case 52 -> new ShardMessage.Unused(ActorId.read(in));
       case 70 ->

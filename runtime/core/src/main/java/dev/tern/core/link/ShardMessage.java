@@ -20,6 +20,7 @@ public sealed interface ShardMessage {
    */
   default boolean restsOnNothing() {
     return this instanceof Glance
+        || this instanceof AskKeys
         || this instanceof Locate
         || this instanceof Received
         || this instanceof Unused
@@ -240,7 +241,28 @@ public sealed interface ShardMessage {
       byte @Nullable [] state,
       long epoch,
       long askedMs,
-      List<ConfirmedKey> keys)
+      KeyNews keys)
+      implements AboutActor {}
+
+  /**
+   * Asks a sequencer, wherever it is, for the chosen keys of some versions.
+   *
+   * @param from the {@code next} of the answer before, or empty
+   * @param only null, or the one key that is wanted
+   */
+  record AskKeys(
+      ActorId actor,
+      int era,
+      long ticket,
+      long afterVersion,
+      long throughVersion,
+      byte[] from,
+      @Nullable CallId only)
+      implements AboutActor {}
+
+  /** A part of the answer to {@link AskKeys}. {@code next} is null in the last. */
+  record EarlierKeys(
+      ActorId actor, int era, long ticket, List<ConfirmedKey> keys, byte @Nullable [] next)
       implements AboutActor {}
 
   /** Answers a {@link Glance}: no update of the actor has been confirmed in this region. */
@@ -339,11 +361,10 @@ public sealed interface ShardMessage {
       List<byte[]> verdicts,
       boolean heavy,
       long storeLagMs,
-      List<ConfirmedKey> keys)
+      KeyNews keys)
       implements ToCopy {
     /** The same news by other means. It is heavy if this one is, too. */
-    public Push with(
-        List<Step> by, List<byte[]> pages, List<ConfirmedKey> newKeys, boolean isHeavy) {
+    public Push with(List<Step> by, List<byte[]> pages, KeyNews newKeys, boolean isHeavy) {
       return new Push(
           actor,
           sequencer,

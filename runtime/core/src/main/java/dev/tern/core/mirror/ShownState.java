@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param epoch of the shard that showed it
  * @param position of the region's last update that it contains
+ * @param lastKeyVersion of the last chosen key that came with it and may be unsaved too, or 0
  * @param state null if there was no room for it
  */
 public record ShownState(
@@ -20,6 +21,7 @@ public record ShownState(
     Location sequencer,
     long version,
     long position,
+    long lastKeyVersion,
     byte @Nullable [] state) {
 
   /** Whether to show that version after this state would take something back. */
@@ -33,7 +35,7 @@ public record ShownState(
   }
 
   ShownState withoutState() {
-    return new ShownState(actor, epoch, sequencer, version, position, null);
+    return new ShownState(actor, epoch, sequencer, version, position, lastKeyVersion, null);
   }
 
   int stateBytes() {
@@ -47,13 +49,15 @@ public record ShownState(
         Location.read(in),
         in.readVarLong(),
         in.readVarLong(),
+        in.readVarLong(),
         in.readBoolean() ? in.readBytes() : null);
   }
 
   void write(Output out) {
     actor.write(out);
     sequencer.write(out.writeVarLong(epoch));
-    out.writeVarLong(version).writeVarLong(position).writeBoolean(state != null);
+    out.writeVarLong(version).writeVarLong(position).writeVarLong(lastKeyVersion);
+    out.writeBoolean(state != null);
     if (state != null) {
       out.writeBytes(state);
     }

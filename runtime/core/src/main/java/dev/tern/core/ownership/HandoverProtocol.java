@@ -145,6 +145,12 @@ final class HandoverProtocol {
     }
   }
 
+  void receive(OwnershipRecord home, int from, ShardMessage.AskKeys ask) {
+    if (home.sequencer() instanceof Sequencer sequencer) {
+      sequencer.feed().answer(from, ask, () -> sequencer.equals(home.sequencer()));
+    }
+  }
+
   /** An actor that this region has given up may still be on its way to one that says so. */
   private static boolean isUnused(OwnershipRecord home, int asker) {
     return home.occupied()

@@ -148,6 +148,9 @@ public final class Ownership {
           visitInTurn(from, it, home -> transfers.receive(home, from, it));
       case ShardMessage.Glance it ->
           visitInTurn(from, it, home -> transfers.receive(home, from, it));
+      case ShardMessage.AskKeys it when lacks(it.actor()) -> {}
+      case ShardMessage.AskKeys it ->
+          visitInTurn(from, it, home -> transfers.receive(home, from, it));
       case Release it when it.atCopy() ->
           shard
               .outcomes()
@@ -169,6 +172,7 @@ public final class Ownership {
           ShardMessage.Relayed _,
           ShardMessage.ToCopy _,
           ShardMessage.Glimpse _,
+          ShardMessage.EarlierKeys _,
           ShardMessage.Unused _,
           ShardMessage.LastClaim _,
           ShardMessage.AwaitJournals _,

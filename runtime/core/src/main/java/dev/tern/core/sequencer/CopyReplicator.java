@@ -7,8 +7,9 @@ import dev.tern.core.activation.Activation;
 import dev.tern.core.activation.SavePacer;
 import dev.tern.core.activation.WakeConditions;
 import dev.tern.core.directory.Topology;
-import dev.tern.core.link.ConfirmedKey;
+import dev.tern.core.link.KeyNews;
 import dev.tern.core.link.ShardMessage.Ahead;
+import dev.tern.core.link.ShardMessage.AskKeys;
 import dev.tern.core.link.ShardMessage.Cached;
 import dev.tern.core.link.ShardMessage.Push;
 import dev.tern.core.link.ShardMessage.Subscribe;
@@ -18,6 +19,7 @@ import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.state.StoredState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +39,7 @@ public final class CopyReplicator {
   private final Sequencer.Seat seat;
   private final SavePacer pace;
   private final List<CopyProgress> followers = new ArrayList<>(4);
+  private final StoredKeys storedKeys;
   private final RecentKeys keys;
   private final PushWriter writer;
   private boolean headerChanged;
@@ -47,7 +50,8 @@ public final class CopyReplicator {
   CopyReplicator(Shard shard, Activation activation, Sequencer.Seat seat, SavePacer pace) {
     this.shard = shard;
     this.id = activation.id();
-    this.keys = new RecentKeys(shard, activation, seat, pace::request);
+    this.storedKeys = new StoredKeys(shard, activation, seat);
+    this.keys = new RecentKeys(shard, storedKeys, seat, pace::request);
     this.seat = seat;
     this.pace = pace;
     this.writer = new PushWriter(shard, id, seat, keys);
@@ -204,6 +208,11 @@ public final class CopyReplicator {
     followers.forEach(follower -> take(follower, Long.MAX_VALUE));
   }
 
+  /** See {@link StoredKeys#answer}. */
+  public void answer(int region, AskKeys ask, BooleanSupplier seated) {
+    storedKeys.answer(region, ask, seated);
+  }
+
   RecentKeys keys() {
     return keys;
   }
@@ -211,7 +220,7 @@ public final class CopyReplicator {
   /**
    * The chosen keys that a region may lack, for a state that it is shown {@link #whenFollowing}.
    */
-  List<ConfirmedKey> keysFor(int region) {
+  KeyNews keysFor(int region) {
     return keys.after(follower(region).cachedVersion, region);
   }
 

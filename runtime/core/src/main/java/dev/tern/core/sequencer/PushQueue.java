@@ -1,7 +1,6 @@
 package dev.tern.core.sequencer;
 
 import dev.tern.core.ActorId;
-import dev.tern.core.link.ConfirmedKey;
 import dev.tern.core.link.HostLink;
 import dev.tern.core.link.ShardMessage;
 import dev.tern.core.link.ShardMessage.Ahead;
@@ -118,7 +117,7 @@ final class PushQueue extends LinkFlow {
     int bytes = 1 + pageBytes(push.verdicts().subList(0, pages));
     return pages < push.verdicts().size()
         ? bytes
-        : bytes + stepBytes(push.steps()) + ConfirmedKey.BYTES * push.keys().size();
+        : bytes + stepBytes(push.steps()) + push.keys().sizeBytes();
   }
 
   @Override
@@ -193,7 +192,7 @@ final class PushQueue extends LinkFlow {
         push.with(
             followsOn ? concat(before.steps(), push.steps()) : push.steps(),
             whole ? push.verdicts() : concat(before.verdicts(), push.verdicts()),
-            followsOn ? concat(before.keys(), push.keys()) : push.keys(),
+            followsOn ? before.keys().followedBy(push.keys()) : push.keys(),
             before.heavy());
     Kind kind = earlier.kind().compareTo(later.kind()) > 0 ? earlier.kind() : later.kind();
     return new Queued(later.serial(), earlier.madeAtMs(), kind, joined, false);

@@ -1,7 +1,7 @@
 package dev.tern.core.sequencer;
 
 import dev.tern.core.ActorId;
-import dev.tern.core.link.ConfirmedKey;
+import dev.tern.core.link.KeyNews;
 import dev.tern.core.link.ShardMessage.Push;
 import dev.tern.core.link.ShardMessage.Step;
 import dev.tern.core.shard.HostStats;
@@ -57,7 +57,7 @@ final class PushWriter {
           .add(snapshot ? HostStats.Event.PUSH_FROM_SNAPSHOT : HostStats.Event.PUSH_FROM_TAIL);
     }
     // A copy takes a snapshot even if it has missed the push before.
-    List<ConfirmedKey> newKeys =
+    KeyNews newKeys =
         keys.after(to.catchingUp || snapshot ? to.cachedVersion : to.baseVersion, to.region);
     long verdicts = 0;
     List<byte[]> pageBytes = new ArrayList<>(pages.size());
@@ -66,8 +66,7 @@ final class PushWriter {
       verdicts += page.count();
     }
     boolean heavy =
-        verdicts > LIGHT_VERDICTS
-            || PushQueue.stepBytes(steps) + ConfirmedKey.BYTES * newKeys.size() > LIGHT_BYTES;
+        verdicts > LIGHT_VERDICTS || PushQueue.stepBytes(steps) + newKeys.sizeBytes() > LIGHT_BYTES;
     shard.host().stats().add(HostStats.Event.PUSH_HEAVY, heavy ? 1 : 0);
     Push push =
         new Push(

@@ -1,38 +1,28 @@
 package dev.tern.core.sequencer;
 
-import dev.tern.api.spi.Answer;
-import dev.tern.api.spi.Input;
-import dev.tern.core.CallId;
-import dev.tern.core.activation.Activation;
 import dev.tern.core.link.ConfirmedKey;
+import dev.tern.core.link.KeyNews;
 import dev.tern.core.shard.Shard;
-import dev.tern.core.shard.StoreKeys;
-import dev.tern.core.shard.StoredOutcome;
-import dev.tern.core.store.Store;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 
 /**
  * The chosen keys that a sequencer has confirmed, for the copies that have yet to hear of them. It
- * holds those that some follower within reach has not acknowledged, and reads earlier ones from the
- * {@link KeyVerdicts} in the store. An actor that has never had such a key costs no read.
+ * holds those that some follower within reach has not acknowledged, and reads earlier ones from its
+ * {@link StoredKeys}. An actor that has never had such a key costs no read. What is too much to
+ * hold or to read is never left out in silence: the copy is told, and asks for it.
  */
 final class RecentKeys {
-  /** A copy that lacks more is sent only the latest. */
-  private static final int MOST_KEYS = 1 << 16;
-
-  /** A push waits for the reading, so that has a bound too. */
-  private static final int MOST_PAGES = 8;
-
-  private static final int PAGE_BYTES = 1 << 20;
-
   /** {@code region} submitted the update, or is 0 if that is no longer known. */
-  record Key(long hash, long version, int region, long atS) {}
+  record Key(long hash, long version, int region, long atS) {
+    ConfirmedKey asOf(long nowS) {
+      return new ConfirmedKey(hash, version, Math.max(0, nowS - atS));
+    }
+  }
 
   private final Shard shard;
-  private final Activation activation;
+  private final StoredKeys stored;
   private final Sequencer.Seat seat;
   private final Runnable whenRead;
 
@@ -42,11 +32,14 @@ final class RecentKeys {
   /** The keys up to this version are only in the store. */
   private long storedThrough = CopyProgress.UNKNOWN;
 
+  /** Up to this version, some keys are neither held nor going to be read. */
+  private long omittedThrough;
+
   private boolean reading;
 
-  RecentKeys(Shard shard, Activation activation, Sequencer.Seat seat, Runnable whenRead) {
+  RecentKeys(Shard shard, StoredKeys stored, Sequencer.Seat seat, Runnable whenRead) {
     this.shard = shard;
-    this.activation = activation;
+    this.stored = stored;
     this.seat = seat;
     this.whenRead = whenRead;
   }
@@ -63,8 +56,8 @@ final class RecentKeys {
   /** Takes the keys of a save. */
   void add(List<Key> saved) {
     keys.addAll(saved);
-    while (keys.size() > MOST_KEYS) {
-      keys.removeFirst();
+    while (keys.size() > shard.host().thresholds().keysAtOnce()) {
+      omittedThrough = Math.max(omittedThrough, keys.removeFirst().version());
     }
   }
 
@@ -79,59 +72,38 @@ final class RecentKeys {
   boolean knownAfter(long version) {
     if (version < storedThrough && !reading) {
       reading = true;
-      byte[] prefix = StoreKeys.outcomes(activation.id(), seat.location().era());
-      Runnable then = activation.pinned(whenRead);
-      // A handover may have brought them in the open batch.
-      shard.afterCommit(() -> read(prefix, prefix, MOST_PAGES, new ArrayList<>(), then));
+      stored.readThrough(storedThrough, this::take);
     }
     return version >= storedThrough;
   }
 
   /** Those of them that other regions submitted. */
-  List<ConfirmedKey> after(long version, int region) {
-    if (keys.isEmpty()) {
-      return List.of();
+  KeyNews after(long version, int region) {
+    if (keys.isEmpty() && omittedThrough <= Math.max(0, version)) {
+      return KeyNews.NONE;
     }
     long nowS = shard.clockS();
-    return keys.reversed().stream()
-        .takeWhile(it -> it.version() > version)
-        .filter(it -> it.region() != region)
-        .map(it -> new ConfirmedKey(it.hash(), it.version(), Math.max(0, nowS - it.atS())))
-        .toList()
-        .reversed();
+    return new KeyNews(
+        keys.reversed().stream()
+            .takeWhile(it -> it.version() > version)
+            .filter(it -> it.region() != region)
+            .map(it -> it.asOf(nowS))
+            .toList()
+            .reversed(),
+        omittedThrough > version ? omittedThrough : 0);
   }
 
-  private void read(byte[] prefix, byte[] from, int pagesLeft, List<Key> found, Runnable then) {
-    shard.scanInTurn(
-        from,
-        StoreKeys.beyond(prefix),
-        PAGE_BYTES,
-        page -> {
-          page.entries().forEach(row -> addTo(found, row, prefix.length));
-          if (page.more() && pagesLeft > 1) {
-            byte[] next = StoreKeys.after(page.entries().getLast().key());
-            read(prefix, next, pagesLeft - 1, found, then);
-            return;
-          }
-          found.sort(Comparator.comparingLong(Key::version));
-          found.addAll(keys);
-          keys.clear();
-          add(found);
-          storedThrough = CopyProgress.UNKNOWN;
-          reading = false;
-          then.run();
-        });
-  }
-
-  private void addTo(List<Key> found, Store.Entry row, int idAt) {
-    CallId id =
-        KeyVerdicts.storedAs(CallId.read(new Input(row.key(), idAt, row.key().length - idAt)));
-    if (!id.chosen()) {
-      return;
+  private void take(StoredKeys.Found found) {
+    if (omittedThrough <= storedThrough) {
+      omittedThrough = found.next() == null ? 0 : storedThrough;
     }
-    StoredOutcome outcome = StoredOutcome.read(row.value());
-    if (outcome.answer() instanceof Answer.Confirmed it && it.version() <= storedThrough) {
-      found.add(new Key(ConfirmedKey.hashOf(id), it.version(), 0, outcome.keptAtS()));
-    }
+    List<Key> all = found.keys();
+    all.sort(Comparator.comparingLong(Key::version));
+    all.addAll(keys);
+    keys.clear();
+    add(all);
+    storedThrough = CopyProgress.UNKNOWN;
+    reading = false;
+    whenRead.run();
   }
 }

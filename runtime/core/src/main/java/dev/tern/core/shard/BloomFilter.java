@@ -26,6 +26,11 @@ public final class BloomFilter {
     this.probes = probes;
   }
 
+  /** About 1 mistake in a million for each stage, for 4 to 8 bytes a key. */
+  public static BloomFilter ofFewMistakes(int firstStageKeys) {
+    return new BloomFilter(firstStageKeys, 32, 12);
+  }
+
   public static long hash(byte[] key) {
     long hash = key.length;
     for (byte b : key) {
@@ -44,12 +49,12 @@ public final class BloomFilter {
     return keys == 0;
   }
 
-  long sizeBytes() {
+  public long sizeBytes() {
     return capacity * bitsAKey / Byte.SIZE;
   }
 
   /** A key that is added again takes no more room. Returns whether the filter outgrew a stage. */
-  boolean add(long hash) {
+  public boolean add(long hash) {
     if (mayContain(hash)) {
       return false;
     }
@@ -64,12 +69,12 @@ public final class BloomFilter {
   }
 
   /** Whether it has a stage, and the next key would add another. */
-  boolean full() {
+  public boolean full() {
     return keys == capacity && keys > 0;
   }
 
   /** Adds a key to the last stage without making room, at the price of more mistakes. */
-  void overfill(long hash) {
+  public void overfill(long hash) {
     long[] stage = stages.getLast();
     for (int probe = 0; probe < probes; probe++) {
       int bit = bit(hash, probe, stage);
@@ -77,7 +82,7 @@ public final class BloomFilter {
     }
   }
 
-  boolean mayContain(long hash) {
+  public boolean mayContain(long hash) {
     for (int i = stages.size() - 1; i >= 0; i--) {
       if (holds(stages.get(i), hash)) {
         return true;

@@ -108,6 +108,7 @@ public final class HostStats {
     KEY_ADOPTED,
     KEY_WITHDRAWN,
     KEY_ORDERED_BEFORE,
+    KEY_GAP,
     ESTATE_FETCHED,
     CALL_OF_OTHER_REGION,
     OUTCOME_FORGOTTEN,

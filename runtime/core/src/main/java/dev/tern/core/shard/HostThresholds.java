@@ -29,6 +29,16 @@ public record HostThresholds(
     return offloadedUpdates / 16;
   }
 
+  /** A sequencer holds so many chosen keys for its copies. One that lacks more asks for them. */
+  public int keysAtOnce() {
+    return Math.min(offloadedUpdates, DEFAULTS.offloadedUpdates) * 128;
+  }
+
+  /** It looks for them among its stored verdicts in pages of this size. */
+  public int keyScanBytes() {
+    return verdictPageBytes * 32;
+  }
+
   /**
    * A copy stores its tentative view once for about so much of its journal. It is tiny when the
    * staged pieces are.

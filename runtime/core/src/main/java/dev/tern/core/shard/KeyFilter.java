@@ -16,7 +16,6 @@ final class KeyFilter {
   /** 11 to 21 bytes a key. */
   private final KeyHashes ofCopies = new KeyHashes();
 
-  /** About 1 mistake in a million for each stage, for 4 to 8 bytes a key. */
   private final BloomFilter ofMoreCopies;
 
   /** A mistake costs only a read here. About 1 in 300 for each stage, for 1.5 to 3 bytes a key. */
@@ -31,7 +30,7 @@ final class KeyFilter {
   KeyFilter(ByteBudget budget, HostStats stats, int firstKeys) {
     this.budget = budget;
     this.stats = stats;
-    this.ofMoreCopies = new BloomFilter(firstKeys, 32, 12);
+    this.ofMoreCopies = BloomFilter.ofFewMistakes(firstKeys);
     this.ofOwners = new BloomFilter(firstKeys, 12, 6);
   }
 

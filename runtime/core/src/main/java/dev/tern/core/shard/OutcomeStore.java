@@ -47,6 +47,7 @@ public final class OutcomeStore {
 
   private @Nullable Sweep sweep;
   private boolean sweeping;
+  private long openedAtMs;
 
   /** The first sweep may begin before anybody can say what is still needed. */
   private BiPredicate<byte[], StoredOutcome> held = (_, _) -> true;
@@ -64,7 +65,13 @@ public final class OutcomeStore {
     return awaited;
   }
 
+  /** For how long no other epoch can have kept a memory. */
+  public long openForMs() {
+    return shard.host().loop().millis() - openedAtMs;
+  }
+
   void open(boolean anyStored) {
+    openedAtMs = shard.host().loop().millis();
     if (anyStored) {
       trades.keepSweeping();
       sweeping = true;

@@ -123,6 +123,11 @@ public final class StoreKeys {
     return new Output(9).writeByte('k').writeLong(page).toBytes();
   }
 
+  /** Names versions whose keys are missing from those pages. It sorts after all of them. */
+  public static byte[] keyGap(long ticket) {
+    return confirmedKeys(Long.MIN_VALUE | ticket);
+  }
+
   /** In one shard, the key of the region's bans. A backup leaves it out. */
   public static byte[] quarantine() {
     return new byte[] {'q'};

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.api.spi.Input;
 import dev.tern.core.ActorId;
 import dev.tern.core.directory.Location;
+import dev.tern.core.link.KeyNews;
 import dev.tern.core.link.ShardMessage.Push;
 import dev.tern.core.link.ShardMessage.Step;
 import dev.tern.core.state.Delta;
@@ -41,7 +42,7 @@ final class ConfirmedPrefixTest {
             List.of(),
             false,
             0,
-            List.of()));
+            KeyNews.NONE));
 
     byte[] change = Objects.requireNonNull(prefix.takeChange(saved));
     assertThat(Delta.apply(saved, new Input(change))).isEqualTo(pushed);
