@@ -11,6 +11,7 @@ import java.util.Base64;
  * was given, and nothing else has to survive for it to resume without going backwards.
  *
  * @param version the actor's confirmed version, which every region agrees on
+ * @param cluster tells clusters apart, since two that were restored use the same regions and epochs
  * @param region where the value was evaluated
  * @param epoch of the actor's shard in that region
  * @param serial of the evaluation in that epoch. It orders the tentative views of one version.
@@ -18,9 +19,9 @@ import java.util.Base64;
  * @param digest of what a watcher would see, or 0 if any value would be news
  */
 public record WatchCursor(
-    long version, int region, long epoch, long serial, int restores, long digest) {
+    long version, int cluster, int region, long epoch, long serial, int restores, long digest) {
   /** Comes before every value. */
-  public static final WatchCursor START = new WatchCursor(0, 0, 0, 0, 0, 0);
+  public static final WatchCursor START = new WatchCursor(0, 0, 0, 0, 0, 0, 0);
 
   /** How a watch ends that has seen a version which was taken back. */
   public static final Answer UNDONE =
@@ -57,24 +58,30 @@ public record WatchCursor(
     return follows(seen) || fallsShortOf(seen) || mayHaveLeaptFrom(seen);
   }
 
+  /** Whether a restore or a promotion may have come between the other mark and this. */
+  public boolean mayFollowRewindSince(WatchCursor other) {
+    return cluster != other.cluster || restores > other.restores;
+  }
+
   private boolean isLaterThan(WatchCursor seen) {
-    return region != seen.region
+    return cluster != seen.cluster
+        || region != seen.region
         || (epoch != seen.epoch ? epoch > seen.epoch : serial > seen.serial);
   }
 
   /** The same place, as if the actor had had this version there. */
   public WatchCursor atVersion(long other) {
-    return new WatchCursor(other, region, epoch, serial, restores, digest);
+    return new WatchCursor(other, cluster, region, epoch, serial, restores, digest);
   }
 
   /** The same place, after which even an equal value is news. */
   public WatchCursor withoutDigest() {
-    return new WatchCursor(version, region, epoch, serial, restores, 0);
+    return new WatchCursor(version, cluster, region, epoch, serial, restores, 0);
   }
 
   /** The place after which this mark's own value is news, and no earlier one. */
   public WatchCursor justBefore() {
-    return new WatchCursor(version, region, epoch, Math.max(0, serial - 1), restores, 0);
+    return new WatchCursor(version, cluster, region, epoch, Math.max(0, serial - 1), restores, 0);
   }
 
   /** The mark as URL-safe text. */
@@ -102,16 +109,18 @@ public record WatchCursor(
 
   void write(Output out) {
     out.writeVarLong(version).writeVarLong(region).writeVarLong(epoch).writeVarLong(serial);
-    out.writeVarLong(restores).writeLong(digest);
+    out.writeVarLong(restores).writeLong(digest).writeInt(cluster);
   }
 
   static WatchCursor read(Input in) {
-    return new WatchCursor(
-        in.readVarLong(),
-        in.readVarInt(),
-        in.readVarLong(),
-        in.readVarLong(),
-        in.readVarInt(),
-        in.readLong());
+    long version = in.readVarLong();
+    int region = in.readVarInt();
+    long epoch = in.readVarLong();
+    long serial = in.readVarLong();
+    int restores = in.readVarInt();
+    long digest = in.readLong();
+    // Clients may hold tokens that end here, from before wire format 9.
+    int cluster = in.remaining() == 0 ? 0 : in.readInt();
+    return new WatchCursor(version, cluster, region, epoch, serial, restores, digest);
   }
 }

@@ -55,7 +55,7 @@ final class WatchListener implements OpenWatch {
     boolean ahead = mark.version() < seen.version();
     return checkedTo == null
         ? ahead || mark.mayHaveLeaptFrom(seen)
-        : (ahead && mark.restores() > checkedTo.restores()) || mark.mayHaveLeaptFrom(checkedTo);
+        : (ahead && mark.mayFollowRewindSince(checkedTo)) || mark.mayHaveLeaptFrom(checkedTo);
   }
 
   /** Returns whether the listener now shows this value. */

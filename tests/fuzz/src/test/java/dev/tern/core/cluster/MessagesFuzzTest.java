@@ -54,7 +54,7 @@ final class MessagesFuzzTest {
   /** Those that a fuzzer is slow to spell out for itself. */
   private static Stream<Message> deepMessages() {
     ActorId actor = ActorId.of(1, "k");
-    WatchCursor mark = new WatchCursor(1, 2, 3, 4, 5, 6);
+    WatchCursor mark = new WatchCursor(1, 2, 3, 4, 5, 6, 7);
     WatchKey question = WatchKey.of(SingleProbeRef.Requests.look("k"));
     ShardMessage pointers =
         new ShardMessage.Bequest(

@@ -89,7 +89,13 @@ final class Hostile {
 
   private WatchCursor mark() {
     return new WatchCursor(
-        number(), data.consumeInt(0, 3), number(), number(), data.consumeInt(0, 1), number());
+        number(),
+        data.consumeInt(0, 1),
+        data.consumeInt(0, 3),
+        number(),
+        number(),
+        data.consumeInt(0, 1),
+        number());
   }
 
   private Answer answer() {
