@@ -26,7 +26,7 @@ A shard now keeps a list of its copies' hashes (`StoredCopies`), which it reads 
 Updates that may be repeats are refused, as [the promises](../../docs/promises.md#what-is-not-promised) list, and a receipt is answered only once the copy is loaded.
 
 **Cost** A timer for each copy that a call loads, and two messages (wire 4). A first call waits up to a second while the stall is found out. A drawn id has 88 random bits, and not 128.
-If its first attempt reaches a new owner after its retry was accepted, and before the keys are read, the view shows it twice until its verdict.
+A first attempt that followed its retry to a new owner was [shown twice](N8-a-late-first-attempt-showed-twice-at-a-new-owner.md).
 The list (disk 5) takes one small write for each new copy, and 4 bytes of memory. A shard that has none reads its copies once, 128 KiB every 2 to 3 s, and refuses as before meanwhile.
 So does one with 16,384 copies, which is 16 million in a region, and a region that has joined again.
 
