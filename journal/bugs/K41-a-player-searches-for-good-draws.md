@@ -10,7 +10,7 @@ It is left out of the topology that clients are sent, and out of `/v1/status`.
 
 **Test** `ForetoldDrawsTest`. Its first case failed before the fix. The second shows that a player's client is not told the secret.
 
-**Cost** Disks and backups hold the secret. A cluster that is restored into has its own. An update that is tentative at that restore, or at this upgrade, draws other numbers for its verdict.
+**Cost** Disks and backups hold the secret. A cluster that is restored into [takes it over](O11205-a-restore-draws-again.md). An update that is tentative at this upgrade draws other numbers for its verdict.
 
 **Attacked** Three regions on disks of format 3 were upgraded, and a fourth joined. They drew a secret at the upgrade and kept it through a restart and the join. It was not in the status, the metrics or any log.
 Backups from before and after were restored. By reading, all that a client is sent passes the one place that takes the secret out.

@@ -204,6 +204,10 @@ final class RestoreChecks {
                 .formatted(source.folder().path(), objection));
       }
       history = history.afterRestoring(backedUp).givingUpDropsSince(backedUp);
+      if (topology.awaitsDirectory() && backedUp.secret() != 0) {
+        // Its tentative updates are run again, and must draw what their callers were shown.
+        history = history.withSecret(backedUp.secret());
+      }
     }
     return history;
   }

@@ -299,14 +299,18 @@ public record SchemaHistory(
 
   /** What may be shown to a client or an observer. */
   public SchemaHistory withoutSecret() {
+    return withSecret(0).with(addedFields.withoutValues());
+  }
+
+  public SchemaHistory withSecret(long other) {
     return new SchemaHistory(
         latest,
         deployed,
         hadEffects,
         builds,
-        0,
+        other,
         upToDate,
-        addedFields.withoutValues(),
+        addedFields,
         removedTasks,
         uncountedDrops);
   }

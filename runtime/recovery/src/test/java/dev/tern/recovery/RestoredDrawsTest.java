@@ -1,0 +1,36 @@
+package dev.tern.recovery;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.api.spi.Answer;
+import dev.tern.testkit.trades.SharedTillRef;
+import dev.tern.testkit.trades.SharedTillType;
+import dev.tern.testkit.trades.TillType;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class RestoredDrawsTest {
+  @Test
+  void anUpdateThatIsTentativeInAWholeBackupDrawsWhatItsCallerWasShown(@TempDir Path root) {
+    Drill drill = new Drill(1, "tern", 0, "east", "west");
+    drill.deploy(TillType.INSTANCE, SharedTillType.INSTANCE);
+    drill.call("east", SharedTillRef.Requests.draw("hall"));
+    drill.world.runForMs(2000);
+    drill.call("west", SharedTillRef.Requests.note("hall"));
+    drill.silence("west", "east");
+    var shown =
+        (Answer.Tentative) drill.call("west", SharedTillRef.Requests.draw("hall")).getFirst();
+    drill.world.runForMs(2000);
+
+    Drill next = new Drill(2, "tern-2", 2, "east", "west");
+    next.deploy(TillType.INSTANCE, SharedTillType.INSTANCE);
+    next.restore("east", drill.backUpAtOnce(root.resolve("all")));
+    next.world.runForMs(10_000);
+
+    var seen = (Answer.Confirmed) next.call("east", SharedTillRef.Requests.note("hall")).getFirst();
+    assertThat(SharedTillType.NOTE.decode(requireNonNull(seen.result())))
+        .isEqualTo(SharedTillType.DRAW.decode(requireNonNull(shown.result())));
+  }
+}
