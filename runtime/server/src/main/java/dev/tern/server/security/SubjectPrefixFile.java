@@ -66,10 +66,25 @@ public final class SubjectPrefixFile {
   /**
    * Holds a new cluster's issuers against those that were noted in a backup, if any were.
    *
-   * @throws BadConfig if a default would change who is who
+   * @throws BadConfig if any prefix would change who is who, be it a default or not
    */
   public static void checkRestore(Path backup, List<IssuerConfig> issuers) throws IOException {
-    var _ = check(backup.resolve(NAME), issuers);
+    Path file = backup.resolve(NAME);
+    Properties earlier = check(file, issuers);
+    for (String issuer : earlier.stringPropertyNames()) {
+      String had = earlier.getProperty(issuer);
+      // Of several entries with one name, only one prefix is noted.
+      List<String> prefixes =
+          issuers.stream()
+              .filter(it -> it.name().equals(issuer))
+              .map(it -> it.subjectPrefixAmong(issuers))
+              .toList();
+      if (!prefixes.isEmpty() && !prefixes.contains(had)) {
+        throw new BadConfig(
+            "security.issuers: the players of \"%s\" would get other subjects, and lose their actors. Give its entry subject_prefix = \"%s\", on every node. If the change is meant, take its line out of %s"
+                .formatted(issuer, had, file));
+      }
+    }
   }
 
   /** Returns what the file holds. */

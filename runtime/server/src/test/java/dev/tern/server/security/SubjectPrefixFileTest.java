@@ -69,6 +69,20 @@ final class SubjectPrefixFileTest {
         .hasMessageContaining("would get other subjects");
   }
 
+  @Test
+  void soAreThePrefixesThatItsEntriesGive() throws IOException {
+    start(issuer("one", "a:"), issuer("two", "b:"), issuer(null, "c:"), issuer(null, "d:"));
+
+    SubjectPrefixFile.checkRestore(
+        folder,
+        List.of(issuer(null, "d:"), issuer(null, "c:"), issuer("two", "b:"), issuer("new", "e:")));
+    assertThatThrownBy(
+            () ->
+                SubjectPrefixFile.checkRestore(
+                    folder, List.of(issuer("one", "b:"), issuer("two", "a:"))))
+        .hasMessageContaining("would get other subjects");
+  }
+
   private void assertRefused(String advice, IssuerConfig... issuers) {
     assertThatThrownBy(() -> start(issuers))
         .isInstanceOf(BadConfig.class)
