@@ -120,20 +120,18 @@ final class EraseCommand implements Callable<Integer> {
     Set<String> said = new HashSet<>();
     while (true) {
       List<String> left = new ArrayList<>();
-      List<Erasure> made = new ArrayList<>();
       for (String target : List.copyOf(cursors.keySet())) {
         String path = StateRequests.pathOfActor(target, command).replaceFirst("actors", "erasures");
         JsonNode step =
             StateRequests.json(requests.ask(path + "&cursor=" + cursors.get(target), new byte[0]));
         cursors.put(target, step.path("cursor").asText());
         step.path("left").forEach(it -> left.add(target + ": " + it.asText() + "."));
-        made.add(Erasure.read(HexFormat.of().parseHex(step.path("record").asText())));
+        list(Erasure.read(HexFormat.of().parseHex(step.path("record").asText())));
         if (step.path("done").asBoolean()) {
           cursors.remove(target);
           say(target + " is erased from every node.");
         }
       }
-      list(made);
       if (cursors.isEmpty()) {
         return true;
       }
@@ -147,10 +145,10 @@ final class EraseCommand implements Callable<Integer> {
     }
   }
 
-  /** They are listed as soon as they are deleted, since the rest may take a week. */
-  private void list(List<Erasure> made) {
-    if (listed.addAll(made)) {
-      listsOf(made.getFirst().family()).forEach(it -> it.add(made));
+  /** Each is listed as soon as it is deleted, since the next may fail, and the rest take a week. */
+  private void list(Erasure made) {
+    if (listed.add(made)) {
+      listsOf(made.family()).forEach(it -> it.add(List.of(made)));
     }
   }
 

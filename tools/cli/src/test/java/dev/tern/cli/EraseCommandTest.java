@@ -48,6 +48,13 @@ final class EraseCommandTest {
     assertThat(steps).hasValue(1);
   }
 
+  @Test
+  void anActorIsListedThoughALaterOneFails() throws IOException {
+    assertThat(erase("Player/failing", "--backups", backups.toString())).isNotZero();
+
+    assertThat(new ErasureList(backups, 1).read(_ -> {})).map(Erasure::actor).containsExactly(ANA);
+  }
+
   private int erase(String... options) throws IOException {
     HttpServer node =
         HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
@@ -57,6 +64,11 @@ final class EraseCommandTest {
     node.createContext(
         "/v1/admin/erasures",
         it -> {
+          if (it.getRequestURI().getQuery().contains("failing")) {
+            it.sendResponseHeaders(403, -1);
+            it.close();
+            return;
+          }
           steps.incrementAndGet();
           Files.createDirectory(backups.resolve("meanwhile"));
           String record = HexFormat.of().formatHex(new Erasure(ANA, 1, 2).toBytes());
@@ -64,7 +76,7 @@ final class EraseCommandTest {
         });
     node.start();
     String url = "http://127.0.0.1:" + node.getAddress().getPort();
-    Stream<String> command = Stream.of("erase", "Player/ana", "--url", url);
+    Stream<String> command = Stream.of("erase", "--url", url, "Player/ana");
     try {
       return Main.commandLine()
           .setOut(new PrintWriter(said))
