@@ -6,10 +6,11 @@ import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
 import dev.tern.core.data.Erasure;
 import dev.tern.core.directory.Location;
-import dev.tern.core.effects.OwedEffects;
+import dev.tern.core.ownership.ErasureMark;
 import dev.tern.core.ownership.OwnershipHeader;
 import dev.tern.core.ownership.OwnershipHeader.Standing;
 import dev.tern.core.recovery.LocationReport;
+import dev.tern.core.shard.ShardFlags;
 import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.standby.StandbyGroup;
 import dev.tern.core.state.LiveState;
@@ -25,6 +26,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -73,47 +75,89 @@ final class CutShard {
         Stream<TaskMark> tasks =
             rowsByRegion.values().stream().flatMap(it -> ShardBackup.unfinishedTasks(it, actor));
         lines.addAll(Erasures.report(actor, tasks));
-        erase(erasure, heir);
+        Optional<Store.Entry> holder = holderOf(actor);
+        holder
+            .map(it -> OwnershipHeader.tradesIn(StoredState.load(it.value()).header()))
+            .flatMap(it -> Erasures.reportHold(actor, it))
+            .ifPresent(lines::add);
+        if (holder.isEmpty()) {
+          giveToHeir(actor, heir);
+        }
+        rowsByRegion.values().forEach(rows -> erase(erasure, rows));
       }
     }
     return lines;
   }
 
-  /** As if it had moved to the heir, and been erased there. Its state reaches no new disk. */
-  private void erase(Erasure erasure, int heir) {
+  private Optional<Store.Entry> lastHomeOf(ActorId actor) {
+    byte[] home = StoreKeys.image(StoreKeys.Role.HOME, actor);
+    return valuesOf(home)
+        .map(it -> new Store.Entry(home, it))
+        .max(Comparator.comparing(LocationReport::ofHome, BackedUpState.BY_MOVES));
+  }
+
+  private Optional<Store.Entry> holderOf(ActorId actor) {
+    return lastHomeOf(actor).filter(it -> LocationReport.ofHome(it).holdsState());
+  }
+
+  /** For an actor that no region of the backup holds. */
+  private void giveToHeir(ActorId actor, int heir) {
+    long generation =
+        lastHomeOf(actor).map(it -> LocationReport.ofHome(it).location().generation()).orElse(1L);
+    Location at = new Location(heir, generation + 1);
+    rowsByRegion.forEach(
+        (region, rows) ->
+            rows.put(
+                StoreKeys.image(StoreKeys.Role.HOME, actor),
+                stored(
+                    region == heir
+                        ? ErasureMark.ofUnknown(new OwnershipHeader(Standing.RESIDENT, at))
+                        : OwnershipHeader.pointingTo(at),
+                    StoredState.NO_BYTES)));
+  }
+
+  /** Erases it where it is, even on its way between regions. Its data reaches no new disk. */
+  private static void erase(Erasure erasure, NavigableMap<byte[], byte[]> rows) {
     ActorId actor = erasure.actor();
     byte[] home = StoreKeys.image(StoreKeys.Role.HOME, actor);
-    List<Store.Entry> homes = valuesOf(home).map(it -> new Store.Entry(home, it)).toList();
-    long generation =
-        homes.stream()
-            .mapToLong(it -> LocationReport.ofHome(it).location().generation())
-            .max()
-            .orElse(1);
-    OwedEffects owed =
-        homes.stream()
-            .filter(it -> LocationReport.ofHome(it).holdsState())
-            .max(Comparator.comparing(LocationReport::ofHome, BackedUpState.BY_MOVES))
-            .map(it -> OwnershipHeader.owedIn(StoredState.load(it.value()).header()))
-            .orElse(OwedEffects.NONE)
-            .toOthersThan(actor);
-    Location at = new Location(heir, generation + 1);
-    Store.Entry record = Erasures.rowOf(erasure);
-    rowsByRegion.forEach(
-        (region, rows) -> {
-          StoreKeys.allOf(actor)
-              .forEach(prefix -> rows.subMap(prefix, StoreKeys.beyond(prefix)).clear());
-          byte[] header =
-              new OwnershipHeader(region == heir ? Standing.RESIDENT : Standing.POINTER, at)
-                  .bare(erasure.version(), owed);
-          byte[] state = region == heir ? LiveState.deletedState() : StoredState.NO_BYTES;
-          Output value = new Output();
-          var _ = StoredState.ABSENT.next(header, state, null, value);
-          rows.put(home, value.toBytes());
-          rows.put(record.key(), record.value());
-          if (region == heir && !owed.isEmpty()) {
-            rows.put(StoreKeys.mail(actor), StoredState.NO_BYTES);
-          }
-        });
+    List<Store.Entry> kept = new ArrayList<>(List.of(Erasures.rowOf(erasure)));
+    if (rows.get(home) instanceof byte[] value) {
+      kept.addAll(markOf(erasure, new Store.Entry(home, value)));
+    }
+    under(StoreKeys.memories(actor), rows)
+        .forEach(
+            (key, value) -> ErasureMark.memory(new Store.Entry(key, value)).ifPresent(kept::add));
+    StoreKeys.allOf(actor).forEach(prefix -> under(prefix, rows).clear());
+    kept.add(new Store.Entry(ShardFlags.Flag.ERASURES.key(), StoredState.NO_BYTES));
+    kept.forEach(it -> rows.put(it.key(), it.value()));
+  }
+
+  /** What takes the place of a stored actor or pointer, and what has the shard's owner wake it. */
+  private static List<Store.Entry> markOf(Erasure erasure, Store.Entry home) {
+    LocationReport sighting = LocationReport.ofHome(home);
+    if (!sighting.holdsState()) {
+      byte[] header = OwnershipHeader.pointingTo(sighting.location());
+      return List.of(new Store.Entry(home.key(), stored(header, StoredState.NO_BYTES)));
+    }
+    byte[] header = ErasureMark.header(StoredState.load(home.value()).header(), erasure, List.of());
+    Store.Entry mark = new Store.Entry(home.key(), stored(header, LiveState.deletedState()));
+    if (sighting.kind() == LocationReport.Kind.MOVING) {
+      byte[] handover = StoreKeys.outbox(StoreKeys.Role.HOME, erasure.actor());
+      return List.of(mark, new Store.Entry(handover, StoredState.NO_BYTES));
+    }
+    return OwnershipHeader.owedIn(header).areUnfinished()
+        ? List.of(mark, new Store.Entry(StoreKeys.mail(erasure.actor()), StoredState.NO_BYTES))
+        : List.of(mark);
+  }
+
+  private static byte[] stored(byte[] header, byte[] state) {
+    Output value = new Output();
+    var _ = StoredState.ABSENT.next(header, state, null, value);
+    return value.toBytes();
+  }
+
+  private static Map<byte[], byte[]> under(byte[] prefix, NavigableMap<byte[], byte[]> rows) {
+    return rows.subMap(prefix, StoreKeys.beyond(prefix));
   }
 
   private Stream<byte[]> valuesOf(byte[] key) {

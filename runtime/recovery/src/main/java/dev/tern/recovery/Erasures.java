@@ -7,6 +7,7 @@ import dev.tern.core.directory.Topology.Region;
 import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.store.Store;
 import dev.tern.core.task.TaskMark;
+import dev.tern.core.trade.StoredTrades;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -71,6 +72,15 @@ final class Erasures {
                         .formatted(actor.key(), Instant.ofEpochMilli(it.beganWallMs())))
             .distinct();
     return Stream.concat(Stream.of(erased), tasks).toList();
+  }
+
+  /** The part that a trade holds for it has its state in it, and so cannot be kept. */
+  static Optional<String> reportHold(ActorId actor, StoredTrades trades) {
+    return Optional.ofNullable(trades.heldBy())
+        .map(
+            first ->
+                "'%s' was in a trade of '%s'. If that is made, the letters of its own part are not sent; check by hand the actors that they are for."
+                    .formatted(actor.key(), first.key()));
   }
 
   /**

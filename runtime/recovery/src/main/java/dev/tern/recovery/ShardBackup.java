@@ -13,9 +13,9 @@ import dev.tern.core.data.ActorRow;
 import dev.tern.core.data.Erasure;
 import dev.tern.core.directory.Location;
 import dev.tern.core.directory.Topology;
-import dev.tern.core.effects.OwedEffects;
 import dev.tern.core.host.RemainsSearch;
 import dev.tern.core.link.ShardMessage;
+import dev.tern.core.ownership.ErasureMark;
 import dev.tern.core.ownership.OwnershipHeader;
 import dev.tern.core.recovery.LocationReport;
 import dev.tern.core.recovery.RecoveryRequest;
@@ -32,6 +32,7 @@ import dev.tern.core.store.StoredShard;
 import dev.tern.core.task.StoredTasks;
 import dev.tern.core.task.TaskMark;
 import dev.tern.core.trade.StoredTrades;
+import dev.tern.core.trade.TradeRecord;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
@@ -212,10 +213,6 @@ final class ShardBackup {
         .flatMap(it -> StoredTasks.in(actor, it));
   }
 
-  OwedEffects owedBy(ActorId held) {
-    return OwnershipHeader.owedIn(image(held).header());
-  }
-
   boolean anyHasAffairs() {
     return under(StoreKeys.images(StoreKeys.Role.HOME))
         .anyMatch(it -> OwnershipHeader.hasAffairs(it.value()));
@@ -249,6 +246,21 @@ final class ShardBackup {
         OwnershipHeader.readdress(image.header(), to),
         image.state(),
         fitted(outbox(StoreKeys.Role.HOME, actor).toList()),
+        forgottenCalls());
+  }
+
+  /** The same for the {@link ErasureMark} that is left of it. */
+  ShardMessage.Handover markOf(Erasure erasure, Location to, List<TradeRecord> decidedLater) {
+    byte[] header =
+        rows.containsKey(StoreKeys.image(StoreKeys.Role.HOME, erasure.actor()))
+            ? OwnershipHeader.readdress(image(erasure.actor()).header(), to)
+            : ErasureMark.ofUnknown(new OwnershipHeader(OwnershipHeader.Standing.MOVING, to));
+    return new ShardMessage.Handover(
+        erasure.actor(),
+        clockS,
+        ErasureMark.header(header, erasure, decidedLater),
+        LiveState.deletedState(),
+        List.of(),
         forgottenCalls());
   }
 

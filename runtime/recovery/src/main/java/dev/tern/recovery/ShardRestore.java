@@ -7,13 +7,11 @@ import dev.tern.core.copy.StoppedCopy;
 import dev.tern.core.data.Erasure;
 import dev.tern.core.directory.Location;
 import dev.tern.core.directory.Topology;
-import dev.tern.core.effects.OwedEffects;
 import dev.tern.core.link.ShardMessage;
-import dev.tern.core.ownership.OwnershipHeader;
+import dev.tern.core.ownership.ErasureMark;
 import dev.tern.core.recovery.LocationReport;
 import dev.tern.core.recovery.RecoveryRequest;
 import dev.tern.core.recovery.RecoveryResponse;
-import dev.tern.core.state.LiveState;
 import dev.tern.core.store.Store;
 import dev.tern.core.trade.StoredTrades;
 import dev.tern.core.trade.TradeRecord;
@@ -320,6 +318,7 @@ final class ShardRestore {
         Location at = lastKnown.restoredIn(home.region.id(), topology.era());
         saved.snapshot().outcomes(saved.sighting(), at.era()).forEach(home.memories::add);
         saved.snapshot().records(actor).forEach(home.memories::add);
+        saved.snapshot().erasuresOf(actor).forEach(this::record);
         revive(saved, home, at, trades);
         home.copies.addAll(copiesToSettle(dossier));
         tally = tally.plus(new Restore.Tally(1, 0, 0));
@@ -357,22 +356,18 @@ final class ShardRestore {
 
   private void leaveMark(Erasure erasure, Dossier dossier, Location at, TradeLedger trades) {
     ActorId actor = erasure.actor();
-    ShardBackup from = dossier.saved instanceof BackedUpState it ? it.snapshot() : null;
-    OwedEffects owed =
-        (from == null ? OwedEffects.NONE : from.owedBy(actor))
-            .plus(
-                trades.inOrder(actor).stream()
-                    .filter(it -> trades.isAwaitedFrom(actor, it))
-                    .toList())
-            .toOthersThan(actor);
-    byte[] header =
-        new OwnershipHeader(OwnershipHeader.Standing.MOVING, at).bare(erasure.version(), owed);
+    ShardBackup from =
+        dossier.saved instanceof BackedUpState it ? it.snapshot() : ShardBackup.empty();
+    List<TradeRecord> awaited =
+        trades.inOrder(actor).stream().filter(it -> trades.isAwaitedFrom(actor, it)).toList();
     record(erasure);
-    heir.actors.add(
-        new ShardMessage.Handover(
-            actor, 0, header, LiveState.deletedState(), List.of(), List.of()));
-    Erasures.report(actor, from == null ? Stream.empty() : from.unfinishedTasks(actor))
-        .forEach(progress);
+    heir.actors.add(from.markOf(erasure, at, awaited));
+    Erasures.report(actor, from.unfinishedTasks(actor)).forEach(progress);
+    if (dossier.saved instanceof BackedUpState saved) {
+      from.outcomes(saved.sighting(), at.era())
+          .forEach(it -> ErasureMark.memory(it).ifPresent(heir.memories::add));
+      Erasures.reportHold(actor, from.trades(actor)).ifPresent(progress);
+    }
     // In a new cluster, any region may have got the id that a minted key names.
     survivors.forEach(it -> it.pointers.add(new ShardMessage.Moved(actor, at)));
   }

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -185,27 +186,18 @@ final class LetterChannel {
     return false;
   }
 
-  LetterChannel withoutFallbacksTo(ActorId actor) {
+  /** A copy with each letter changed, or left out if the change gives null. */
+  LetterChannel rewritten(Function<Send, @Nullable Send> change) {
     LetterChannel copy = new LetterChannel(to);
-    letters.forEach(it -> copy.add(it.number, withoutFallbackTo(actor, it.letter), stampMs));
+    for (Numbered it : letters) {
+      if (change.apply(it.letter) instanceof Send changed) {
+        copy.add(it.number, changed, stampMs);
+      }
+    }
     copy.lastNumber = lastNumber;
     copy.stampMs = stampMs;
     copy.doubtfulThrough = doubtfulThrough;
     return copy;
-  }
-
-  /** A deleted actor rejects its own, so the one after that takes its place. */
-  private static Send withoutFallbackTo(ActorId actor, Send letter) {
-    Send next = letter.otherwise() instanceof Send it ? withoutFallbackTo(actor, it) : null;
-    Send otherwise = next != null && next.to().equals(actor) ? next.otherwise() : next;
-    return new Send(
-        letter.to(),
-        letter.method(),
-        letter.arguments(),
-        otherwise,
-        letter.player(),
-        letter.doubt(),
-        letter.repeats());
   }
 
   private Numbered takeOldest() {

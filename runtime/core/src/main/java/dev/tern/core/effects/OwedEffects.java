@@ -4,41 +4,59 @@ import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
 import dev.tern.core.state.Effect.Send;
+import dev.tern.core.state.StoredState;
 import dev.tern.core.trade.StoredTrades;
 import dev.tern.core.trade.TradeRecord;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * What a stored actor has yet to tell others: the trades that it has decided, and its letters. They
- * are all that a restore leaves of one that was erased, since others would be torn without them.
+ * What others rely on among a stored actor's effects: the trades that it has decided, its letters,
+ * dead or not, and how far it has got with theirs. Only its reminders and its hold are left out.
  */
 public final class OwedEffects {
-  public static final OwedEffects NONE = new OwedEffects(List.of(), 0, List.of());
+  public static final OwedEffects NONE =
+      new OwedEffects(List.of(), 0, List.of(), List.of(), new SenderPositions());
 
   private final List<TradeRecord> decided;
   private final long numbering;
   private final List<LetterChannel> channels;
+  private final List<DeadLetter> dead;
+  private final SenderPositions senders;
 
-  private OwedEffects(List<TradeRecord> decided, long numbering, List<LetterChannel> channels) {
+  private OwedEffects(
+      List<TradeRecord> decided,
+      long numbering,
+      List<LetterChannel> channels,
+      List<DeadLetter> dead,
+      SenderPositions senders) {
     this.decided = decided;
     this.numbering = numbering;
     this.channels = channels;
+    this.dead = dead;
+    this.senders = senders;
   }
 
-  /** Takes them out of what {@link ActorEffects#writeHeader} wrote. */
+  /** Takes them out of what {@link ActorEffects#writeHeader} wrote, up to its reminders. */
   public static OwedEffects read(Input header, boolean hasTrades) {
-    return new OwedEffects(
-        hasTrades ? StoredTrades.read(header).unapplied() : List.of(),
-        header.readVarLong(),
-        header.readList(LetterChannel::read));
+    OwedEffects owed =
+        new OwedEffects(
+            hasTrades ? StoredTrades.read(header).unapplied() : List.of(),
+            header.readVarLong(),
+            header.readList(LetterChannel::read),
+            header.readList(DeadLetter::read),
+            new SenderPositions());
+    owed.senders.read(header);
+    return owed;
   }
 
   public OwedEffects plus(List<TradeRecord> decidedLater) {
     Stream<TradeRecord> added =
         decidedLater.stream()
             .filter(it -> decided.stream().noneMatch(known -> known.round() == it.round()));
-    return new OwedEffects(Stream.concat(decided.stream(), added).toList(), numbering, channels);
+    return new OwedEffects(
+        Stream.concat(decided.stream(), added).toList(), numbering, channels, dead, senders);
   }
 
   /** Without any argument that is meant for the actor itself. */
@@ -47,26 +65,58 @@ public final class OwedEffects {
         decided.stream().map(it -> it.withoutArgumentsOf(actor)).toList(),
         numbering,
         channels.stream()
-            .filter(it -> !it.to.equals(actor))
-            .map(it -> it.withoutFallbacksTo(actor))
-            .toList());
+            .map(it -> it.rewritten(letter -> toOthersThan(actor, letter)))
+            .filter(it -> !it.to.equals(actor) || it.weightBytes() > 0)
+            .toList(),
+        dead.stream()
+            .flatMap(
+                it ->
+                    Stream.ofNullable(toOthersThan(actor, it.letter()))
+                        .map(kept -> new DeadLetter(it.number(), it.failedMs(), it.cause(), kept)))
+            .toList(),
+        senders);
   }
 
   public Stream<Send> letters() {
     return channels.stream().flatMap(LetterChannel::letters);
   }
 
-  public boolean isEmpty() {
-    return decided.isEmpty() && channels.isEmpty();
+  /**
+   * Null if all its chain is for the actor. A deleted actor rejects a letter unread, so one to it
+   * needs no arguments to pass on to its fallback.
+   */
+  private static @Nullable Send toOthersThan(ActorId actor, Send letter) {
+    Send otherwise = letter.otherwise() instanceof Send it ? toOthersThan(actor, it) : null;
+    boolean own = letter.to().equals(actor);
+    return own && otherwise == null
+        ? null
+        : new Send(
+            letter.to(),
+            letter.method(),
+            own ? StoredState.NO_BYTES : letter.arguments(),
+            otherwise,
+            letter.player(),
+            letter.doubt(),
+            letter.repeats());
   }
 
-  /** As {@link ActorEffects#writeHeader} would, with a part for trades. */
+  /** Whether the shard's next owner must wake the actor for them. */
+  public boolean areUnfinished() {
+    return hasTrades() || !channels.isEmpty() || !dead.isEmpty();
+  }
+
+  public boolean hasTrades() {
+    return !decided.isEmpty();
+  }
+
+  /** As {@link ActorEffects#writeHeader} would. */
   public void write(Output out) {
-    StoredTrades.writeOnly(decided, out);
+    if (hasTrades()) {
+      StoredTrades.writeOnly(decided, out);
+    }
     out.writeVarLong(numbering).writeList(channels, LetterChannel::write);
-    // No dead letters, no senders, no alarm and no reminders.
-    out.writeVarLong(0);
-    new SenderPositions().write(out);
+    senders.write(out.writeList(dead, DeadLetter::write));
+    // No alarm and no reminders.
     out.writeVarLong(0).writeVarLong(0);
   }
 }

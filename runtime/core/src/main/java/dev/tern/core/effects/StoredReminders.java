@@ -11,8 +11,11 @@ public final class StoredReminders {
   /** Takes them out of what {@link ActorEffects#writeHeader} wrote. */
   public static List<Reminder> in(Input header, boolean hasTrades) {
     var _ = OwedEffects.read(header, hasTrades);
-    var _ = header.readList(DeadLetter::read);
-    new SenderPositions().read(header);
+    return following(header);
+  }
+
+  /** The same, once the {@link OwedEffects} have been read. */
+  public static List<Reminder> following(Input header) {
     header.readVarLong();
     return header.readList(Reminder::read);
   }

@@ -3,7 +3,6 @@ package dev.tern.core.host;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
-import dev.tern.core.call.AnswerCodec;
 import dev.tern.core.copy.Copy;
 import dev.tern.core.data.ActorRemains;
 import dev.tern.core.directory.Topology;
@@ -11,6 +10,7 @@ import dev.tern.core.shard.CallAttempt;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.shard.StoredOutcome;
+import dev.tern.core.state.ClientOutcomes;
 import dev.tern.core.state.LiveState;
 import dev.tern.core.state.StoredState;
 import dev.tern.core.store.Store;
@@ -115,7 +115,7 @@ public final class RemainsSearch {
   /** Whether a stored outcome has anything that the actor gave. */
   public static boolean holdsResult(byte[] stored) {
     Answer answer = StoredOutcome.read(stored).answer();
-    return AnswerCodec.payloadBytes(answer) > 0 && !answer.equals(LiveState.WAS_DELETED);
+    return ClientOutcomes.hasPayload(answer) && !answer.equals(LiveState.WAS_DELETED);
   }
 
   private void readNextKind() {
@@ -124,7 +124,9 @@ public final class RemainsSearch {
       return;
     }
     if (attempt.call().arguments().length > 0) {
-      shard.put(StoreKeys.erasure(attempt.call().actor()), attempt.call().arguments());
+      shard
+          .outcomes()
+          .keepErasure(StoreKeys.erasure(attempt.call().actor()), attempt.call().arguments());
     }
     long mark = shard.nextTicket();
     shard.put(StoreKeys.erasureMark(), new Output().writeLong(mark).toBytes());

@@ -108,6 +108,22 @@ final class ClientTable {
     ofTasks().dropResults();
   }
 
+  /** The same for the rest of a stored header. */
+  static void copyWithoutResults(Input in, Output out) {
+    int flags = in.readByte();
+    out.writeByte((flags & HAS_ANNEX) == 0 ? flags : flags | ANNEX_HAS_DATES);
+    if ((flags & HAS_ANNEX) != 0) {
+      ClientTableOverflow.copyHeader(in, (flags & ANNEX_HAS_DATES) != 0, out);
+    }
+    if ((flags & HAS_NAMED_DATE) != 0) {
+      CallDates.write(CallDates.read(in), out);
+    }
+    if ((flags & HAS_TASK_OUTCOMES) != 0) {
+      TaskOutcomes.copyWithoutResults(in, out);
+    }
+    ClientOutcomes.copyWithoutResults(in, out);
+  }
+
   TaskOutcomes ofTasks() {
     if (ofTasks == null) {
       ofTasks = new TaskOutcomes(shard, id);

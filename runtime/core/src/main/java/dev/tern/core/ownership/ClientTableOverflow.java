@@ -38,7 +38,16 @@ final class ClientTableOverflow {
    * A generation of the actor that has written here, until when that may be stored, and its latest
    * date.
    */
-  private record Term(long generation, long untilS, long bornMs) {}
+  private record Term(long generation, long untilS, long bornMs) {
+    static Term read(Input in, long shiftS, boolean dated) {
+      return new Term(
+          in.readVarLong(), Math.max(0, in.readVarLong() + shiftS), dated ? CallDates.read(in) : 0);
+    }
+
+    void write(Output out) {
+      CallDates.write(bornMs, out.writeVarLong(generation).writeVarLong(untilS));
+    }
+  }
 
   private record Held(ClientOutcomes outcomes, int bytes) {}
 
@@ -63,21 +72,16 @@ final class ClientTableOverflow {
   }
 
   void readHeader(Input in, long shiftS, boolean dated) {
-    terms.addAll(
-        in.readList(
-            it ->
-                new Term(
-                    it.readVarLong(),
-                    Math.max(0, it.readVarLong() + shiftS),
-                    dated ? CallDates.read(it) : 0)));
+    terms.addAll(in.readList(it -> Term.read(it, shiftS, dated)));
   }
 
   void writeHeader(Output out) {
-    out.writeList(
-        terms,
-        (it, to) ->
-            CallDates.write(
-                it.bornMs(), to.writeVarLong(it.generation()).writeVarLong(it.untilS())));
+    out.writeList(terms, Term::write);
+  }
+
+  /** The copy has dates. */
+  static void copyHeader(Input in, boolean dated, Output out) {
+    out.writeList(in.readList(it -> Term.read(it, 0, dated)), Term::write);
   }
 
   /** Forgets the generations whose clients have all been silent for too long; true if all have. */

@@ -45,8 +45,8 @@ final class OwnedActor implements Sequencer.Seat, ActorEffects.Seat {
 
   static final int HAS_AFFAIRS = 2;
   static final int HAS_TRADES = 4;
-  private static final int HAS_FLOORS = 8;
-  private static final int HAS_GAPS = 16;
+  static final int HAS_FLOORS = 8;
+  static final int HAS_GAPS = 16;
 
   /**
    * Calls that would take longer together run as they arrive, where the host's intake sees what

@@ -51,21 +51,9 @@ public record OwnershipHeader(Standing standing, Location location) {
     return out.writeRaw(in.readRaw(in.remaining())).toBytes();
   }
 
-  /** This header whole, for a pointer or for an actor that has a version and nothing of its own. */
-  public byte[] bare(long version, OwedEffects owed) {
-    Output out = write(new Output());
-    if (standing == Standing.POINTER) {
-      return out.toBytes();
-    }
-    // No memories.
-    out.writeVarLong(version).writeVarLong(0);
-    if (owed.isEmpty()) {
-      out.writeByte(0);
-    } else {
-      owed.write(out.writeByte(OwnedActor.HAS_AFFAIRS | OwnedActor.HAS_TRADES));
-    }
-    // No annex and no clients.
-    return out.writeByte(0).writeVarLong(0).toBytes();
+  /** The whole header of a pointer. */
+  public static byte[] pointingTo(Location at) {
+    return new OwnershipHeader(Standing.POINTER, at).write(new Output()).toBytes();
   }
 
   /** The version of a stored actor, with which the resident's part begins. */

@@ -169,6 +169,17 @@ final class TaskOutcomes {
     entries().forEach(it -> it.answer = ClientOutcomes.withoutPayload(it.answer));
   }
 
+  /** The same for this part of a stored header. */
+  static void copyWithoutResults(Input in, Output out) {
+    Output all = new Output();
+    for (Input stored = in.readSlice(); stored.remaining() > 0; ) {
+      Entry it = Entry.read(stored);
+      it.answer = ClientOutcomes.withoutPayload(it.answer);
+      it.write(all);
+    }
+    out.writeBytes(all.toBytes());
+  }
+
   private void release(Entry it) {
     it.list = RELEASED;
     it.answer = ClientOutcomes.withoutPayload(it.answer);

@@ -23,6 +23,10 @@ public final class OutcomeHolds {
     return new CallId(true, 0, number);
   }
 
+  public static boolean isIdOfOne(CallId id) {
+    return id.equals(idOf(id.sequence()));
+  }
+
   /** It lasts until it is {@linkplain OutcomeStore#release released}, or for a week. */
   static StoredOutcome holdOn(CallId named, long nowS) {
     byte[] id = new Output().writeLong(named.client()).writeLong(named.sequence()).toBytes();

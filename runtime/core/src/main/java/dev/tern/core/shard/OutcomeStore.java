@@ -217,7 +217,7 @@ public final class OutcomeStore {
         continue;
       }
       if (StoreKeys.isErasure(entry.key())) {
-        shard.put(entry.key(), entry.value());
+        keepErasure(entry.key(), entry.value());
         continue;
       }
       if (ExpiredTaskDays.areIn(entry)) {
@@ -230,6 +230,12 @@ public final class OutcomeStore {
         keep(entry.key(), memory.arrivingAt(Math.min(keptAtS, shard.clockS())));
       }
     }
+  }
+
+  /** Adds the record of an erasure to the open batch. It never expires. */
+  public void keepErasure(byte[] key, byte[] record) {
+    shard.put(key, record);
+    shard.flags().raise(ShardFlags.Flag.ERASURES);
   }
 
   /** Gives back what the filters hold, because the epoch has ended. */

@@ -17,6 +17,9 @@ public final class ShardFlags {
     /** It holds pieces of a {@link StagedValue}. */
     STAGING('s'),
 
+    /** It holds records of erasures, which every region is to have. */
+    ERASURES('g'),
+
     /** Though it is sealed, it has not begun to bequeath its copies' receipts. */
     COPIES_STAY('c');
 
@@ -26,7 +29,7 @@ public final class ShardFlags {
       this.letter = letter;
     }
 
-    private byte[] key() {
+    public byte[] key() {
       return new byte[] {StoreKeys.META[0], (byte) letter};
     }
   }

@@ -304,11 +304,10 @@ public final class StoreKeys {
     return afterActor(key).readVarInt();
   }
 
-  /** The id in the key of a {@link #memory} whose region is not 0. */
+  /** The id in the key of a {@link #memory} or an {@link #outcome}. */
   public static CallId callOfMemory(byte[] key) {
-    Input in = afterActor(key);
-    in.readVarInt();
-    return CallId.read(in);
+    int start = startOfCall(key);
+    return CallId.read(new Input(key, start, key.length - start));
   }
 
   /** Where the id begins, in the key of a {@link #memory} or an {@link #outcome}. */

@@ -157,8 +157,12 @@ public record StoredOutcome(
    * What stays of an uncollected one. A task's clock may have stood still, and it must not repeat.
    */
   StoredOutcome stub() {
+    return with(NEVER_COLLECTED);
+  }
+
+  public StoredOutcome with(Answer other) {
     return new StoredOutcome(
-        keptAtS, method, NEVER_COLLECTED, era, earlierS, term, generation, predatesLoss, bornMs);
+        keptAtS, method, other, era, earlierS, term, generation, predatesLoss, bornMs);
   }
 
   /** Whether this says that a call was applied, and a restore since may have taken that back. */

@@ -135,12 +135,25 @@ public final class ClientOutcomes {
   public void dropResults() {
     for (Client client : clients) {
       for (int i = client.start; i < client.end; i++) {
-        if (AnswerCodec.payloadBytes(client.answers[i]) > 0) {
+        if (hasPayload(client.answers[i])) {
           client.answers[i] = withoutPayload(client.answers[i]);
         }
       }
       client.payloadBytes = 0;
     }
+  }
+
+  /** The same for stored ones. */
+  public static void copyWithoutResults(Input in, Output out) {
+    ClientOutcomes outcomes = read(in);
+    outcomes.dropResults();
+    outcomes.write(out);
+  }
+
+  /** Whether an answer has a result or a reason that is yet to be dropped. */
+  public static boolean hasPayload(Answer answer) {
+    return AnswerCodec.payloadBytes(answer) > 0
+        && !(answer instanceof Answer.Rejected it && it.reason().equals(NO_REASON));
   }
 
   /** A confirmation without its result, or a rejection without its reason. */

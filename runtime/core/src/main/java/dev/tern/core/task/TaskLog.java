@@ -439,8 +439,10 @@ final class TaskLog {
           boolean outlived =
               memory.outdatedIn(era()) && storage.hasSurvivedSince(memory.era()) && !isNested();
           Answer found = outlived ? memory.answerTo(call) : answerFrom(memory);
-          if (found instanceof Answer.Confirmed stored) {
-
+          if (found instanceof Answer.Confirmed emptied && emptied.result() == null) {
+            // A restore has erased the actor, and the task may be half done.
+            then.accept(UnfinishedTaskAnswers.LOG_GONE);
+          } else if (found instanceof Answer.Confirmed stored) {
             records.put(stepId(length), memory);
             long ageS = memory.ageS(shard.clockS());
             StepRecord record =
