@@ -52,7 +52,11 @@ Both needs are gone. An erasure is final, so nothing is compared. Kinship is a f
 
 In a [whole backup](restore-as-power-cut.md), an erased actor's rows are replaced before they are sent, so its data reaches no new disk. To delete it once the cluster runs would have
 let its unfinished tasks end, but would have written the data again, and shown it to any early caller.
-A bare mark [tore others' trades](bugs/B8001-an-erasure-tears-a-trade-of-others.md), so the mark keeps the actor's decisions and its letters to others.
+A bare mark [tore others' trades](bugs/B8001-an-erasure-tears-a-trade-of-others.md), and a mark with only its decisions and letters [refunded what it had applied](bugs/O11203-a-restore-refunds-what-an-erased-actor-applied.md).
+Each of those was built up from nothing, and lacked what had not been thought of. So `ErasureMark` goes the other way: it takes the stored actor, and drops what a live erasure drops or waits for.
+The mark stays where the actor was, even in a handover, since the times in its header are on that shard's clock.
+
+A region that joins is [sent the records](bugs/O11201-an-erased-actor-returns-in-a-later-region.md). To note which regions have them would save a few bytes each time that a shard opens, and need a row that restores and promotions keep true.
 
 A state that has the very record of an erasure beside it is left alone. It is the deletion, or one that an earlier release let an operator put back.
 

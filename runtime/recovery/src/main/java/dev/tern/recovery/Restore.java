@@ -139,7 +139,7 @@ public final class Restore {
   /**
    * Leaves out the actors in the list of each backup's family.
    *
-   * @param required whether a new cluster is refused if such a list is missing
+   * @param required whether it is refused if such a list is missing, and no survivor stands for it
    */
   public Restore heeding(BiFunction<BackupFolder, Long, ErasureList> lists, boolean required) {
     listOf = lists;
@@ -302,7 +302,6 @@ public final class Restore {
         .filter(it -> topology.awaitsDirectory() && !it.isOf(topology));
   }
 
-  /** Regions that survive know of the erasures themselves. */
   private void readErasures(Topology topology, Consumer<String> progress) {
     if (!(listOf instanceof BiFunction<BackupFolder, Long, ErasureList> lists)) {
       return;
@@ -315,7 +314,7 @@ public final class Restore {
     for (Source source : named) {
       long family = source.manifest().topology().family();
       if (needsList
-          && topology.awaitsDirectory()
+          && !hasWitnessSince(source.manifest(), topology)
           && source.manifest().hasErasureList()
           && heeded.stream().noneMatch(it -> it.family() == family && it.exists())) {
         throw new RecoveryFailed(
@@ -324,6 +323,23 @@ public final class Restore {
       }
     }
     heeded.forEach(it -> it.read(progress).forEach(erasures::add));
+  }
+
+  /**
+   * Whether some survivor surely knows of every erasure since a backup. One that joined later has
+   * been sent the records too, but nothing shows that they came before their senders were lost.
+   */
+  private static boolean hasWitnessSince(BackupManifest backup, Topology now) {
+    return !now.awaitsDirectory()
+        && backup.topology().regions().stream()
+            .anyMatch(it -> !it.standing().gone() && livesOn(it.id(), now));
+  }
+
+  /** A region that leaves gives its heir the records. */
+  private static boolean livesOn(int region, Topology now) {
+    return now.region(region) instanceof Topology.Region it
+        && (!it.standing().gone()
+            || (it.standing() == Topology.Standing.LEFT && livesOn(it.heir(), now)));
   }
 
   private CompletableFuture<Void> fenceFormerCluster(Topology topology) {

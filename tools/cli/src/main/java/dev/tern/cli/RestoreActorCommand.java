@@ -135,7 +135,9 @@ final class RestoreActorCommand implements Callable<Integer> {
     return present;
   }
 
-  /** Its owner refuses too, unless that is a region which has joined since. */
+  /**
+   * Its owner refuses too, unless disk format 8 or older took the mark there without its record.
+   */
   private static boolean isErased(BackupReader reader, ActorId actor) {
     return ErasureList.beside(reader.folder(), reader.manifest().topology().family())
         .read(_ -> {})

@@ -176,7 +176,7 @@ final class ActorRepairs {
     resident.saveAside(LiveState.deletedState());
     long family = shard.host().cluster().topology().family();
     byte[] record = new Erasure(home.id(), family, resident.savedVersion()).toBytes();
-    shard.put(StoreKeys.erasure(home.id()), record);
+    shard.outcomes().keepErasure(StoreKeys.erasure(home.id()), record);
     return new Answer.Confirmed(resident.savedVersion(), record);
   }
 

@@ -11,6 +11,7 @@ import dev.tern.core.shard.OutcomeHolds;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.shard.StoredOutcome;
+import dev.tern.core.state.LiveState;
 import dev.tern.core.state.StoredState;
 import dev.tern.core.store.Store;
 import java.util.ArrayList;
@@ -39,6 +40,7 @@ final class Handover {
   private @Nullable List<Store.Entry> lastMemories;
 
   private List<Store.Entry> lastTrades = List.of();
+  private Store.@Nullable Entry erasure;
 
   /** Sends the first attempt, if that was packed ahead. */
   private @Nullable IntConsumer packed;
@@ -86,7 +88,22 @@ final class Handover {
     }
   }
 
+  /** The next region may never have heard of an erasure, and must not undo it. */
   private void gather() {
+    if (LiveState.isDeleted(image.state())) {
+      byte[] key = StoreKeys.erasure(id);
+      shard.read(
+          key,
+          record -> {
+            erasure = record.map(it -> new Store.Entry(key, it)).orElse(null);
+            gatherMemories();
+          });
+    } else {
+      gatherMemories();
+    }
+  }
+
+  private void gatherMemories() {
     if (resident.affairs() instanceof ActorEffects it && it.storesTrades()) {
       sendMemories(StoreKeys.trades(id));
     } else if (resident.hasMemories()) {
@@ -121,6 +138,9 @@ final class Handover {
     }
     List<Store.Entry> memories = toSend(lastPage);
     memories.addAll(shard.forgotten().entries());
+    if (erasure != null) {
+      memories.add(erasure);
+    }
     return new ShardMessage.Handover(
         id, shard.clockS(), image.header(), image.state(), outbox, memories);
   }

@@ -48,6 +48,7 @@ public final class Ownership {
   private final HandoverProtocol transfers;
   private final CallForwarder forwarding;
   private final ShardClaims claims;
+  private final ErasureSpread erasures;
   private final PutAwayActors putAway;
   private final PutOffMessages putOff;
   private final Long2ObjectOpenHashMap<LongConsumer> bequests = new Long2ObjectOpenHashMap<>(2);
@@ -64,6 +65,7 @@ public final class Ownership {
     this.putAway = new PutAwayActors(shard, this::activate);
     this.putOff = new PutOffMessages(shard, this);
     this.claims = new ShardClaims(shard);
+    this.erasures = new ErasureSpread(shard, this);
     this.transfers = new HandoverProtocol(shard);
     this.forwarding = new CallForwarder(shard, this, transfers);
     this.post =
@@ -77,6 +79,7 @@ public final class Ownership {
     if (catalog.hasEffects() || shard.host().cluster().topology().schemas().hadEffects()) {
       post.alarms().resume();
     }
+    erasures.follow();
   }
 
   Catalog catalog() {
@@ -243,6 +246,7 @@ public final class Ownership {
 
   /** See {@link CallForwarder#followOwners}. */
   public void followOwners() {
+    erasures.follow();
     forwarding.followOwners();
   }
 
