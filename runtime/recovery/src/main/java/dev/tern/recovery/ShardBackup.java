@@ -13,7 +13,6 @@ import dev.tern.core.data.ActorRow;
 import dev.tern.core.data.Erasure;
 import dev.tern.core.directory.Location;
 import dev.tern.core.directory.Topology;
-import dev.tern.core.host.RemainsSearch;
 import dev.tern.core.link.ShardMessage;
 import dev.tern.core.ownership.ErasureMark;
 import dev.tern.core.ownership.OwnershipHeader;
@@ -174,7 +173,7 @@ final class ShardBackup {
       return LiveState.isIn(row.value());
     }
     boolean isOutcome = row.key()[0] == StoreKeys.memories()[0] || StoreKeys.isTrade(row.key());
-    return !isOutcome || RemainsSearch.holdsResult(row.value());
+    return !isOutcome || ErasureMark.holdsResult(row);
   }
 
   /** It changes with each step of an erasure in the shard. */

@@ -6,11 +6,10 @@ import dev.tern.core.ActorId;
 import dev.tern.core.copy.Copy;
 import dev.tern.core.data.ActorRemains;
 import dev.tern.core.directory.Topology;
+import dev.tern.core.ownership.ErasureMark;
 import dev.tern.core.shard.CallAttempt;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.StoreKeys;
-import dev.tern.core.shard.StoredOutcome;
-import dev.tern.core.state.ClientOutcomes;
 import dev.tern.core.state.LiveState;
 import dev.tern.core.state.StoredState;
 import dev.tern.core.store.Store;
@@ -31,7 +30,7 @@ public final class RemainsSearch {
   private static final int PAGE_BYTES = 256 << 10;
   private static final int MOST_TASKS_NAMED = 20;
 
-  private record RowKind(byte[] prefix, Predicate<byte[]> holdsData, String words) {}
+  private record RowKind(byte[] prefix, Predicate<Store.Entry> holdsData, String words) {}
 
   private final Shard shard;
   private final Counterparts counterparts;
@@ -62,7 +61,9 @@ public final class RemainsSearch {
     this.copy =
         new RowKind(
             StoreKeys.image(StoreKeys.Role.COPY, actor),
-            it -> LiveState.isIn(it) || Copy.hasResults(StoredState.load(it).header()),
+            it ->
+                LiveState.isIn(it.value())
+                    || Copy.hasResults(StoredState.load(it.value()).header()),
             "a copy, which is catching up");
     // In the order in which data passes from one kind of row to another.
     for (StoreKeys.Role role : StoreKeys.Role.values()) {
@@ -73,7 +74,10 @@ public final class RemainsSearch {
               "unfinished letters, updates or tasks; if they stay, see 'tern letters' and 'tern tasks'"));
     }
     unread.add(
-        new RowKind(StoreKeys.image(StoreKeys.Role.HOME, actor), LiveState::isIn, "its state"));
+        new RowKind(
+            StoreKeys.image(StoreKeys.Role.HOME, actor),
+            it -> LiveState.isIn(it.value()),
+            "its state"));
     unread.add(copy);
     for (byte[] prefix : StoreKeys.allOf(actor)) {
       if (!Arrays.equals(prefix, StoreKeys.memories(actor))
@@ -81,14 +85,14 @@ public final class RemainsSearch {
         unread.add(
             new RowKind(
                 prefix,
-                StoreKeys.isTrade(prefix) ? RemainsSearch::holdsResult : _ -> true,
+                StoreKeys.isTrade(prefix) ? ErasureMark::holdsResult : _ -> true,
                 "records of recent updates or trades, which expire in about a week at most"));
       }
     }
     unread.add(
         new RowKind(
             StoreKeys.memories(actor),
-            RemainsSearch::holdsResult,
+            ErasureMark::holdsResult,
             "results of recent calls, which expire in half an hour, or at most a week"));
   }
 
@@ -112,12 +116,6 @@ public final class RemainsSearch {
     shard.afterCommit(this::readNextKind);
   }
 
-  /** Whether a stored outcome has anything that the actor gave. */
-  public static boolean holdsResult(byte[] stored) {
-    Answer answer = StoredOutcome.read(stored).answer();
-    return ClientOutcomes.hasPayload(answer) && !answer.equals(LiveState.WAS_DELETED);
-  }
-
   private void readNextKind() {
     if (unread.poll() instanceof RowKind kind) {
       read(kind, kind.prefix);
@@ -139,7 +137,7 @@ public final class RemainsSearch {
         StoreKeys.beyond(kind.prefix),
         PAGE_BYTES,
         page -> {
-          if (page.entries().stream().map(Store.Entry::value).anyMatch(kind.holdsData)) {
+          if (page.entries().stream().anyMatch(kind.holdsData)) {
             found(kind);
             nameTasksIn(page.entries());
             readNextKind();

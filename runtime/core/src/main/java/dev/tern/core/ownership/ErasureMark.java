@@ -3,7 +3,6 @@ package dev.tern.core.ownership;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
-import dev.tern.core.CallId;
 import dev.tern.core.data.Erasure;
 import dev.tern.core.effects.OwedEffects;
 import dev.tern.core.effects.StoredReminders;
@@ -18,6 +17,7 @@ import dev.tern.core.store.Store;
 import dev.tern.core.trade.TradeRecord;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a restore leaves of an actor that was erased after its backup. It is what an erasure leaves
@@ -86,23 +86,49 @@ public final class ErasureMark {
    */
   public static Optional<Store.Entry> memory(Store.Entry row) {
     StoredOutcome memory = StoredOutcome.read(row.value());
-    CallId id = StoreKeys.callOfMemory(row.key());
-    Answer answer = memory.answer();
-    if (answer instanceof Answer.Tentative || (!id.named() && !StoreKeys.isOutcome(row.key()))) {
+    if (memory.answer() instanceof Answer.Tentative
+        || !(isNamed(row) || StoreKeys.isOutcome(row.key()))) {
       return Optional.empty();
     }
-    if (OutcomeHolds.isIdOfOne(id) || !ClientOutcomes.hasPayload(answer)) {
+    if (!holdsResult(row)) {
       return Optional.of(row);
     }
-    Answer left = ClientOutcomes.withoutPayload(answer);
-    if (!id.named()
-        && answer instanceof Answer.Confirmed it
-        && it.result() instanceof byte[] packed) {
-      // See ClientTableOverflow.
-      Output clients = new Output();
-      ClientOutcomes.copyWithoutResults(new Input(packed), clients);
-      left = new Answer.Confirmed(0, clients.toBytes());
+    Answer left = ClientOutcomes.withoutPayload(memory.answer());
+    if (clientIn(row) instanceof byte[] packed) {
+      Output client = new Output();
+      ClientOutcomes.copyWithoutResults(new Input(packed), client);
+      left = new Answer.Confirmed(0, client.toBytes());
     }
     return Optional.of(new Store.Entry(row.key(), memory.with(left).toBytes()));
+  }
+
+  /**
+   * Whether a memory, or a record of a trade, has anything that the actor gave. A live erasure
+   * waits for such a row to expire.
+   */
+  public static boolean holdsResult(Store.Entry row) {
+    StoredOutcome memory = StoredOutcome.read(row.value());
+    if (memory.method() == 0 && !StoreKeys.isTrade(row.key())) {
+      if (OutcomeHolds.isIdOfOne(StoreKeys.callOf(row.key()))) {
+        return false;
+      }
+      if (clientIn(row) instanceof byte[] packed) {
+        return ClientOutcomes.read(new Input(packed)).havePayloads();
+      }
+    }
+    return ClientOutcomes.hasPayload(memory.answer());
+  }
+
+  private static boolean isNamed(Store.Entry memory) {
+    return StoreKeys.callOf(memory.key()).named();
+  }
+
+  /** Null unless the memory is one of a {@link ClientTableOverflow}. */
+  private static byte @Nullable [] clientIn(Store.Entry memory) {
+    return StoreKeys.isOutcome(memory.key())
+            && !isNamed(memory)
+            && StoredOutcome.read(memory.value()).answer() instanceof Answer.Confirmed it
+        ? it.result()
+        : null;
   }
 }

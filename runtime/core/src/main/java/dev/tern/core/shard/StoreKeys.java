@@ -304,8 +304,15 @@ public final class StoreKeys {
     return afterActor(key).readVarInt();
   }
 
-  /** The id in the key of a {@link #memory} or an {@link #outcome}. */
+  /** The id in the key of a {@link #memory} whose region is not 0. */
   public static CallId callOfMemory(byte[] key) {
+    Input in = afterActor(key);
+    in.readVarInt();
+    return CallId.read(in);
+  }
+
+  /** The same, or that in the key of an {@link #outcome}. */
+  public static CallId callOf(byte[] key) {
     int start = startOfCall(key);
     return CallId.read(new Input(key, start, key.length - start));
   }

@@ -150,10 +150,18 @@ public final class ClientOutcomes {
     outcomes.write(out);
   }
 
-  /** Whether an answer has a result or a reason that is yet to be dropped. */
+  /** Whether an answer has a result or a reason that the actor gave. */
   public static boolean hasPayload(Answer answer) {
     return AnswerCodec.payloadBytes(answer) > 0
+        && !answer.equals(LiveState.WAS_DELETED)
         && !(answer instanceof Answer.Rejected it && it.reason().equals(NO_REASON));
+  }
+
+  /** Whether any of these has. */
+  public boolean havePayloads() {
+    return clients.stream()
+        .flatMap(it -> Arrays.stream(it.answers, it.start, it.end))
+        .anyMatch(ClientOutcomes::hasPayload);
   }
 
   /** A confirmation without its result, or a rejection without its reason. */
