@@ -2,11 +2,13 @@ package dev.tern.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tern.server.Loopback.Reply;
 import dev.tern.server.config.BadConfig;
 import dev.tern.server.config.NodeConfig;
+import dev.tern.transport.OpenFiles;
 import dev.tern.server.sight.GameMetrics;
 import io.micrometer.core.instrument.Metrics;
 import java.net.InetAddress;
@@ -258,5 +260,17 @@ class TernNodeTest {
 
     start(config);
     assertThat(append(0, "k", "a")).isEqualTo(1);
+  }
+
+  @Test
+  void aNodeDoesNotStartWithMoreSocketsThanItHasFiles() {
+    int most = 10_000_000;
+    assumeTrue(OpenFiles.HERE.sockets() < most, "this process has files for any setting");
+    Map<String, Object> settings = settings(0, 1, "host", "store");
+    settings.put("network.max_sockets", most);
+
+    assertThatThrownBy(() -> TernNode.start(NodeConfig.of(settings)))
+        .isInstanceOf(BadConfig.class)
+        .hasMessageContaining("network.max_sockets");
   }
 }
