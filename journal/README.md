@@ -22,6 +22,7 @@ The *starting design* that some pages depart from was a plan made before the cod
 - [What a copy shows before it has heard from its sequencer](first-read.md)
 - [Telling copies the keys of other regions](keys-of-other-regions.md)
 - [A reminder that is due runs before the next call](due-reminders.md)
+- [One gate gives each turn its time](turn-gate.md)
 - [A lost update that is sent again](resent-updates.md)
 - [Submission order: a mark for each stream](submission-order.md)
 - [Warm copies: serving without the store, and rebasing a spilled journal](warm-copies.md)
@@ -29,10 +30,15 @@ The *starting design* that some pages depart from was a plan made before the cod
 - [An actor that many clients call](many-clients.md)
 - [Membership: who coordinates, when a host is dead, and where its shards go](membership.md)
 - [Tasks: a log makes a retry the same run](tasks.md)
+- [How a task's log knows its work](work-marks.md)
+- [A task that has begun ends only by its outcome, or by name](begun-tasks.md)
+- [The end of a run changes nothing that the task sees](ends-of-runs.md)
 - [Keys of regions that never joined](unknown-regions.md)
 - [Effects: letters, reminders and deletion live in the header](effects.md)
 - [Watching: a standing query, and a mark that the watcher keeps](watching.md)
 - [Idle players: leases for watches and presence](watch-leases.md)
+- [Silence counts only while Tern listens](listening.md)
+- [Handshakes are admitted before they are paid for](handshakes.md)
 - [Dated calls](dated-calls.md)
 - [The region's clock](region-clock.md)
 - [Checking the directory after a cold start](directory-check.md)
@@ -71,6 +77,8 @@ The *starting design* that some pages depart from was a plan made before the cod
 - [A whole backup is restored as a power cut](restore-as-power-cut.md)
 - [No number is used twice](number-floors.md)
 - [No remedy destroys the last copy, or forks an actor](remedies.md)
+- [The last copies](last-copies.md)
+- [An epoch bears its owner's token](epoch-tokens.md)
 - [Cold starts](cold-start.md)
 - [Two bad disks in one group](two-bad-disks.md)
 - [A restart while a member is away](last-run.md)

@@ -56,7 +56,7 @@ All 180 runs kept the books, 160 of them on a build that [prunes](catching-up.md
 - Three leaves took over a minute, and ended within five and a half. A region remembers for five minutes that a former holder was short, and does not choose it meanwhile, even to replace one that is leaving.
 - One backup gave up with a clear error. It begins again whenever a standby's plan changes or groups are listed, and only six times.
 
-Reading found two losses, which scripts then showed: [R9501](bugs/R9501-giving-up-full-holders-dropped-marked-updates.md), which is mended, and [R9502](bugs/R9502-a-standby-alone-can-lack-a-shard-that-moved.md), which is not.
+Reading found two losses, which scripts then showed: [R9501](bugs/R9501-giving-up-full-holders-dropped-marked-updates.md) and [R9502](bugs/R9502-a-standby-alone-can-lack-a-shard-that-moved.md). Both are mended.
 
 ## From 3 nodes to 24 and back
 

@@ -4,7 +4,7 @@ These are the bugs that were known in `675720e5` or `77c1a9ed`, and those that w
 Each page says how its bug showed, its cause, its fix and its test. [The open ones](#the-open-ones) come first,
 and [the waits and refusals](../cost-of-safety.md) say what the fixes cost.
 
-Of 739 bugs, 618 are fixed, 15 are stated limits, 77 are partly fixed and 29 are open.
+Of 785 bugs, 662 are fixed, 15 are stated limits, 79 are partly fixed and 29 are open.
 A bug counts as partly fixed if its page admits that any of it is left, other than a limit that the manual states. The list is not complete: each area that was read closely gave more.
 
 A test class in the last column has a case that is marked `@ExpectedToFail` with the bug's id. `./tern bugs ID` runs [a script](../../tests/bugs/README.md) on real processes.
@@ -923,6 +923,62 @@ These are suspicions from reading, or places where nobody has looked.
 | [T9601](T9601-a-test-kept-an-owner-of-a-lost-epoch.md) | A test kept an owner of a lost epoch, and expected no fork. | **open** |
 | [K9601](K9601-a-storm-of-dials-kept-a-region-out-of-service.md) | A storm of dials kept a region of 137 small machines out of service. | **open** |
 | [P-22](P-22-reads-are-refused-as-a-store-stalls-after-a-restart.md) | As a store stalled soon after a node's return, some tentative reads were refused. | **open** |
+
+## 8. Found in `73e3d2378`, or since
+
+| id | what happens | state |
+| --- | --- | --- |
+| [A10601](A10601-work-hears-anothers-result.md) | One piece of blocking work was told another's result. | **partly fixed** |
+| [A10602](A10602-a-deadline-beat-an-answer-that-came-first.md) | A deadline beat an answer that came first. | fixed |
+| [A10603](A10603-an-erased-actor-returned-from-a-nested-backup.md) | An erased actor returned from a backup in a subfolder. | ??? showed backups lay in `backups/hourly` and `backups/daily`.  |
+| [A10604](A10604-one-metric-took-away-all.md) | One metric of the game took away all of a node's. | fixed |
+| [A10605](A10605-a-remembered-token-stayed-refused.md) | A good token stayed refused once its key had new labels. | fixed |
+| [A10606](A10606-max-sockets-stopped-commands.md) | A node's `max_sockets` stopped the operator's commands. | fixed |
+| [A10607](A10607-a-deadline-slept-on-while-work-failed.md) | A deadline slept on while work failed. | fixed |
+| [A10608](A10608-work-was-done-twice-with-no-fault.md) | Blocking work was done twice with no fault. | fixed |
+| [A10609](A10609-a-refused-call-was-applied.md) | A refused call was applied. | fixed |
+| [C10101](C10101-export-compared-amounts-as-text.md) | `tern export --where` compared amounts as text. | fixed |
+| [C10102](C10102-a-pooled-update-is-applied-after-a-later-one.md) | A pooled update was applied after a later one of its socket. | fixed |
+| [C11101](C11101-a-watch-stays-silent-after-a-second-restore.md) | After a second restore, open watches and followers stayed silent. | fixed |
+| [E10501](E10501-a-cleared-actor-rejected-every-task.md) | A cleared actor rejected every task. | fixed |
+| [E10502](E10502-a-task-that-slept-dropped-its-trade.md) | A task that had slept dropped its trade. | fixed |
+| [E10504](E10504-a-lazy-reminder-kept-an-absent-actor.md) | A lazy reminder kept an absent actor for ever. | fixed |
+| [E10505](E10505-a-shared-actor-showed-no-spread-reset.md) | A shared actor showed no reset that was spread. | fixed |
+| [E10506](E10506-a-repeating-task-piled-up-dead-letters.md) | A repeating task piled up dead letters. | fixed |
+| [E10507](E10507-a-name-in-capitals-got-a-second-owner.md) | A name in capitals got a second owner. | fixed |
+| [E10508](E10508-a-confirmed-task-was-in-doubt-when-repeated.md) | A confirmed task was in doubt when repeated. | fixed |
+| [E10509](E10509-sleepers-never-woke-behind-their-callers.md) | Sleepers never woke behind the tasks that awaited them. | fixed |
+| [E10510](E10510-a-trade-overtook-a-due-reset.md) | A trade overtook a reminder that was due. | fixed |
+| [K10701](K10701-a-repeat-swaps-a-tasks-arguments.md) | A repeat swapped the arguments of a task that had begun. | fixed |
+| [K10702](K10702-an-overdue-reset-wiped-a-restored-actor.md) | An overdue lazy reset wiped a restored actor. | fixed |
+| [K10703](K10703-a-dropped-constant-strands-calls.md) | A dropped constant stranded sleepers and reminders. | **partly fixed** |
+| [K10707](K10707-a-lazy-reminder-slept-on-once-shared.md) | A lazy reminder slept on once its actor was shared. | fixed |
+| [K10708](K10708-the-check-misses-the-newest-task.md) | `tern check` missed the sleepers of the newest task. | fixed |
+| [K10710](K10710-a-restore-undid-a-reset-from-before-the-backup.md) | `restore-actor` undid a reset from before the backup. | fixed |
+| [N5](N5-a-read-passes-for-work.md) | A run that diverged told its work the answer of a read. | fixed |
+| [N6](N6-a-handler-swallows-a-lack-of-memory.md) | A task's handler swallowed the error that should have stopped it. | fixed |
+| [N7](N7-beyond-its-sizes-a-view-showed-a-repeat-twice.md) | Beyond stated sizes, a view showed a repeat twice. | fixed |
+| [N8](N8-a-late-first-attempt-showed-twice-at-a-new-owner.md) | A first attempt that followed its retry to a new owner was shown twice. | fixed |
+| [O10201](O10201-a-promotion-dropped-the-tail-of-a-given-disk.md) | A promotion dropped the last updates of a disk that it was given. | ??? showed a cut-off region was killed just after an answer, and |
+| [O10202, E10503](O10202-an-erasure-dropped-a-sleeping-task.md) | An erasure dropped a sleeping task. | fixed |
+| [O10203](O10203-a-standbys-copy-left-out-what-it-held.md) | A standby's copy left out marked updates that it held. | ??? showed a region that was founded with three groups was destr |
+| [O10204](O10204-one-nodes-copy-passed-for-the-whole-standby.md) | One node's copy passed for the whole standby. | ??? showed a standby of two groups was spread over six nodes. th |
+| [O10205](O10205-the-fence-missed-a-region-that-joined-later.md) | The fence missed a region that had joined after the backup. | ??? showed `tern restore --fence-old-cluster` powered off the on |
+| [O10206](O10206-newer-had-a-restore-leave-out-stopped-disks.md) | With `--newer`, a restore left out the stopped disks. | ??? showed `tern restore --from monday --newer tuesday --from di |
+| [O10207](O10207-a-restore-dropped-a-sleeper-unnamed.md) | A restore dropped an erased actor's sleeping task, and did not name it. | fixed |
+| [O10208](O10208-a-promotion-took-nothing-from-a-disk-with-a-snapshot.md) | A promotion took nothing from a disk that had caught up by a snapshot. | ??? showed the one disk that was left of a cut-off region had ca |
+| [O11204](O11204-an-overdue-reset-erased-a-restored-trade.md) | An overdue reset erased the part of a trade that a restore had run again. | fixed |
+| [S10001](S10001-a-leave-wiped-a-new-shared-actor.md) | A leave wiped a new shared actor at its heir. | fixed |
+| [S10002](S10002-large-results-make-a-view-show-an-update-twice.md) | Large results made a tentative view show an update twice. | fixed |
+| [V10301](V10301-two-letters-minted-one-key.md) | Two letters minted the same key. | fixed |
+| [V10302](V10302-a-clock-ahead-passed-a-shared-actors-reminder.md) | With a clock half a second off, updates passed a shared actor's reminder. | fixed |
+| [V10303](V10303-a-call-passed-reminders-after-a-trade.md) | After a trade's hold, a call ran before reminders that were due. | fixed |
+| [V10304](V10304-letters-of-one-turn-passed-a-reminder.md) | Letters of one turn passed a reminder that came due meanwhile. | fixed |
+| [V11001](V11001-a-drain-beside-a-cut-stopped-the-directory.md) | A drain beside a cut stopped the directory. | fixed |
+| [V11002](V11002-a-late-dated-repeat-shows-twice.md) | A dated repeat after 20 minutes ran again on another region's view. | fixed |
+| [X10401](X10401-a-dead-gateways-players-shut-the-region-out.md) | A dead gateway's players shut the region out. | fixed |
+| [X10402](X10402-an-overloaded-lobby-serves-nothing.md) | An overloaded lobby served nothing, long after the surge. | fixed |
+| [X10403](X10403-dials-keep-a-restarted-region-out-of-service.md) | Dials keep a restarted region out of service. | fixed |
 
 ## Other names of the same bugs
 
