@@ -171,7 +171,7 @@ final class RebaseRunner {
           end(halt, inBackground);
         }
       }
-      case STOPPED, OVERFULL, UNFIT -> end(halt, inBackground);
+      case STOPPED, OVERFULL, KEY_IN_DOUBT, UNFIT -> end(halt, inBackground);
     }
   }
 
