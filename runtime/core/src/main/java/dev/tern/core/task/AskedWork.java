@@ -1,10 +1,11 @@
 package dev.tern.core.task;
 
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Queue;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -19,47 +20,51 @@ final class AskedWork {
   /** Bounds the search for each piece whose code or values have changed. */
   private static final int MOST_TRIED = 256;
 
-  /** The logged pieces that the run has yet to ask for. */
+  /** The logged pieces of the step under way that the run has yet to ask for. */
   private final TreeMap<Integer, WorkMark> awaited = new TreeMap<>();
 
-  /** Their numbers: by the last number of their step, and then by their key. */
-  private final TreeMap<Integer, Map<Integer, Queue<Integer>>> byKey = new TreeMap<>();
+  /** Their numbers, by their keys. */
+  private final Map<Integer, Queue<Integer>> byKey = new HashMap<>(0);
 
   /** The pieces that no step has a mark of. */
   private final TreeMap<Integer, WorkMark> unmarked = new TreeMap<>();
 
+  private Iterator<TaskStep> laterSteps = Collections.emptyIterator();
   private @Nullable String difference;
 
   void expect(List<TaskStep> steps) {
-    for (TaskStep step : steps) {
-      Map<Integer, Queue<Integer>> numbers = new HashMap<>();
-      step.work()
-          .marks()
-          .forEach(
-              (number, mark) -> {
-                awaited.put(number, mark);
-                numbers.computeIfAbsent(mark.key(), _ -> new ArrayDeque<>(1)).add(number);
-              });
-      if (!numbers.isEmpty()) {
-        byKey.put(awaited.lastKey(), numbers);
-      }
+    laterSteps = steps.stream().filter(TaskStep::fixesCalls).toList().iterator();
+    nextStep();
+  }
+
+  /**
+   * Offers the numbers of the next step, and of no later one: a piece that an older format logged
+   * has no mark, and would take the number of its twin there.
+   */
+  void nextStep() {
+    awaited.clear();
+    byKey.clear();
+    if (laterSteps.hasNext()) {
+      awaited.putAll(laterSteps.next().work().marks());
+      awaited.forEach(
+          (number, mark) ->
+              byKey.computeIfAbsent(mark.key(), _ -> new ArrayDeque<>(1)).add(number));
     }
   }
 
-  /** The number that a piece had in the next step that has any work, or {@link #NO_NUMBER}. */
+  /** The number that a piece had in the step under way, or {@link #NO_NUMBER}. */
   int numberFor(WorkMark mark) {
     if (awaited.isEmpty()) {
       return NO_NUMBER;
     }
-    var step = Objects.requireNonNull(byKey.ceilingEntry(awaited.firstKey()));
-    if (step.getValue().get(mark.key()) instanceof Queue<Integer> numbers) {
+    if (byKey.get(mark.key()) instanceof Queue<Integer> numbers) {
       while (numbers.poll() instanceof Integer number) {
         if (awaited.containsKey(number)) {
           return number;
         }
       }
     }
-    return awaited.headMap(step.getKey(), true).entrySet().stream()
+    return awaited.entrySet().stream()
         .limit(MOST_TRIED)
         .filter(it -> it.getValue().matches(mark))
         .mapToInt(Map.Entry::getKey)

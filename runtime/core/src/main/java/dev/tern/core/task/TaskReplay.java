@@ -97,6 +97,7 @@ final class TaskReplay {
         if (log.predatesRestore(at)) {
           beforeRestore.addAll(writer.calls());
         }
+        code.work().nextStep();
         run.replayed(step);
       }
     }

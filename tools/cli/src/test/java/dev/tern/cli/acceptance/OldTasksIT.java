@@ -13,6 +13,18 @@ import org.junit.jupiter.api.io.TempDir;
 /** Disk format 8 held the tasks and reminders of {@code tests/old-data/tasks/Sleeper.java}. */
 final class OldTasksIT {
   private static final int PORT = 3800;
+  private static final String RETRY = "Retry.attempts(9).pausing(WHILE, WHILE), Sleeper::reach";
+  private static final String RETRY_WHILE_FILE_EXISTS =
+      """
+      Retry.attempts(999).pausing(Duration.ofSeconds(1), Duration.ofSeconds(1)), () -> {
+        var tries = java.nio.file.Path.of("%s");
+        if (java.nio.file.Files.exists(tries)) {
+          java.nio.file.Files.writeString(tries, "x", java.nio.file.StandardOpenOption.APPEND);
+          throw new IOException("away");
+        }
+        return true;
+      }
+      """;
 
   private final TestCluster cluster = new TestCluster(OldTasksIT.class);
   @TempDir private Path old;
@@ -26,11 +38,18 @@ final class OldTasksIT {
   void theyEndOnTheirLoggedResultsAndTheirFirstArguments() throws Exception {
     OldData data = new OldData(old);
     String source = Files.readString(OldData.SOURCE.resolve("tasks/Sleeper.java"));
-    Path app =
-        data.compile(
-            Files.writeString(
-                old.resolve("Sleeper.java"), source.replace("OUTAGE = true", "OUTAGE = false")));
+    Path tries = Files.createFile(old.resolve("tries"));
+    String mended =
+        source
+            .replace("OUTAGE = true", "OUTAGE = false")
+            .replace(RETRY, RETRY_WHILE_FILE_EXISTS.formatted(tries));
+    Path app = data.compile(Files.writeString(old.resolve("Sleeper.java"), mended));
     data.putBackDisks(cluster, "tasks-8", "--regions 1 --nodes 1 --app " + app, PORT);
+    cluster.run("up");
+    // The next replay finds attempts of one piece both without a mark and with one.
+    until("two more attempts", () -> tries.toFile().length(), it -> it >= 2);
+    cluster.run("down");
+    Files.delete(tries);
     cluster.run("up");
     HttpEntrance http = cluster.http("virginia").getFirst();
 
