@@ -23,5 +23,6 @@ At first the script was blamed, since two bad disks are outside [the fault model
 
 **Cost** Four bytes for each batch, check and read, and five for shards below 128. No further message or sync.
 
-**Test** `StoreContract#takesNothingUnderTheRightEpochAndAnotherToken`, on all three stores. `StoreRegressionTest#anOwnerOfALostEpochHasNothingConfirmed` is the script that forked, unchanged.
+**Test** `StoreContract#takesNothingUnderTheRightEpochAndAnotherToken`, on all three stores. `LostEpochTest` has the real store grant an epoch twice, in every timing.
+`StoreRegressionTest#anOwnerOfALostEpochHasNothingConfirmed` is the script that forked, unchanged. Drawing tokens has changed the course of its ten seeds, and none of them now shows the bug.
 `PostgresStoreIT` has an epoch that is granted again, and tables from before there were tokens. The planted bug is `T9601-any-token-will-do`.
