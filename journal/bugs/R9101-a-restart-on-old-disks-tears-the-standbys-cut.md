@@ -19,7 +19,7 @@ That wait is not reported as lag, or a group with no leader would have the stand
 A need is met only if the holder's log had the same last cold start at that position. A spare's tail is not added to a standby of another history.
 
 - The last cold start alone would not do. An operator restarts a region that has stopped, and the second cold start would hide the first.
-- Its position alone would not do either, since two starts on the same disks have the same. It bears 20 bits of the id.
+- Its position alone would not do either, since two starts on the same disks have the same. It bears [36 bits](N2-two-cold-starts-passed-for-one.md) of the id.
 - A vector that meets two histories is *forked*, and nothing that needs it passes the gate. To stop the region for that would have been for good, though its right disks may have been put back. So the keeper leaves the witnesses 20 s to stop it, and then begins a new term.
 - Cold starts of disk format 7 are not listed, since one replica may replay an entry that another applied before the upgrade.
 

@@ -8,6 +8,7 @@ import dev.tern.core.store.Commit;
 import dev.tern.core.store.Commit.Operation;
 import dev.tern.core.store.EpochToken;
 import dev.tern.core.store.GroupLayout;
+import dev.tern.core.store.LogLineage;
 import dev.tern.core.store.LogVector;
 import dev.tern.core.store.Store;
 import dev.tern.core.store.Store.Mark;
@@ -76,9 +77,10 @@ public record RegionRules(int group, int groups) implements GroupRules {
     }
   }
 
+  /** Its last byte says that lineages keep more than the {@link LogLineage#shortId}. */
   @Override
   public byte[] coldStart(long id) {
-    return new Output().writeByte(Kind.COLD_START.ordinal()).writeLong(id).toBytes();
+    return new Output().writeByte(Kind.COLD_START.ordinal()).writeLong(id).writeByte(1).toBytes();
   }
 
   @Override
@@ -99,7 +101,7 @@ public record RegionRules(int group, int groups) implements GroupRules {
       case COLD_START, OLD_COLD_START ->
           StandbyRows.isMirror(tables)
               ? new byte[0]
-              : startCold(kind, index, entry.readLong(), tables, writer);
+              : startCold(kind, index, entry, tables, writer);
       case STANDBY, FILL, ADOPT -> new StandbyRows(this, index, tables, writer).take(kind, entry);
       case GROUPS -> {
         LedgerRow.add(GroupLedger.read(entry), this, tables, writer);
@@ -108,10 +110,14 @@ public record RegionRules(int group, int groups) implements GroupRules {
     };
   }
 
-  private byte[] startCold(Kind kind, long index, long id, Tables tables, Tables.Writer writer)
+  private byte[] startCold(Kind kind, long index, Input entry, Tables tables, Tables.Writer writer)
       throws IOException {
+    long id = entry.readLong();
     if (kind == Kind.COLD_START) {
-      VectorRow.write(VectorRow.read(this, tables).afterColdStart(index, id), tables, writer);
+      // Another replica may have applied one of disk format 8 under that release, and all must
+      // agree.
+      long kept = entry.remaining() > 0 ? id : LogLineage.shortId(id);
+      VectorRow.write(VectorRow.read(this, tables).afterColdStart(index, kept), tables, writer);
     }
     return endEpochs(kind, id, tables, writer).toBytes();
   }

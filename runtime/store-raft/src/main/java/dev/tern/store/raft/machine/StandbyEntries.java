@@ -107,7 +107,7 @@ public final class StandbyEntries {
 
   public static boolean isColdStart(ShippedEntry shipped) {
     byte[] bytes = shipped.bytes();
-    return bytes.length == 1 + 2 * Long.BYTES && Kind.isColdStart(bytes[Long.BYTES]);
+    return bytes.length >= 1 + 2 * Long.BYTES && Kind.isColdStart(bytes[Long.BYTES]);
   }
 
   static void apply(RegionRules rules, ShippedEntry shipped, Tables tables, Tables.Writer writer)
