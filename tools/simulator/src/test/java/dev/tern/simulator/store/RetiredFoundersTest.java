@@ -6,7 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.core.port.Address;
 import dev.tern.simulator.disk.SimDisk;
 import dev.tern.store.raft.StoreNode;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -52,6 +56,51 @@ final class RetiredFoundersTest {
 
           assertThat(second).as(cluster.status()).noneMatch(ScriptedStore::leads);
         });
+  }
+
+  /**
+   * Up to disk format 7 no node kept the file of retired addresses. With nobody to tell them, and
+   * nobody to ask, the old disks are as after a power cut. That is the fault model's limit.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void thoseWhoseAddressesNobodyKeptServeUnlessTheyListANodeThatCameSince(boolean listsOne) {
+    ScriptedStore.play(
+        (cluster, episodes) -> {
+          retireAndPutBack(cluster, episodes, 3).forEach(cluster::retire);
+          episodes.operator.heal();
+          List<StoreMachine> second = retireAndPutBack(cluster, episodes, 3);
+          second.forEach(cluster::retire);
+          List<StoreMachine> present = List.copyOf(cluster.machines);
+          present.forEach(RetiredFoundersTest::forgetTheRetired);
+          present.forEach(StoreMachine::start);
+          episodes.operator.heal();
+
+          cluster.quiet = true;
+          cluster.machines.addAll(second);
+          List<Address> listed =
+              Stream.concat(second.stream(), present.stream().limit(listsOne ? 1 : 0))
+                  .map(it -> it.self.address())
+                  .toList();
+          second.forEach(it -> it.memory = new StoreMachine.Pages());
+          second.forEach(it -> it.oldSeeds = listed);
+          second.forEach(StoreMachine::start);
+          cluster.world.runForMs(20_000);
+
+          assertThat(present).as(cluster.status()).anyMatch(ScriptedStore::leads);
+          assertThat(second.stream().anyMatch(ScriptedStore::leads))
+              .as(cluster.status())
+              .isEqualTo(!listsOne);
+        });
+  }
+
+  private static void forgetTheRetired(StoreMachine machine) {
+    machine.halt(false);
+    try {
+      Files.delete(machine.disk.mount().resolve("store/retired"));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   @Test
