@@ -37,9 +37,9 @@ record HostLoop(
       IdentityAgent identity,
       NodeBuild build,
       BooleanSupplier caughtUp,
-      DirectoryForkGuard second) {
+      StoreForkGuard forks) {
     return endpoint.submit(
-        () -> wire(endpoint, config, catalog, backing, identity, build, caughtUp, second));
+        () -> wire(endpoint, config, catalog, backing, identity, build, caughtUp, forks));
   }
 
   private static HostLoop wire(
@@ -50,7 +50,7 @@ record HostLoop(
       IdentityAgent identity,
       NodeBuild build,
       BooleanSupplier caughtUp,
-      DirectoryForkGuard second) {
+      StoreForkGuard forks) {
     StoreAdapters stores =
         StoreAdapters.connect(
             loop,
@@ -72,7 +72,7 @@ record HostLoop(
             config.standby().atFounding(),
             config.host().silenceMs());
     Membership membership = new Membership(loop, loop, store, stores.directory(), place);
-    stores.silenceOnce(second::isFound);
+    stores.silenceOnce(forks::ranSecondDirectory);
     stores.expectRegions(() -> membership.topology().regions().size());
     HostSettings settings =
         HostSettings.defaults(config.host().memoryBytes() / config.host().loops())
@@ -99,7 +99,7 @@ record HostLoop(
             membership.storeTrust().expectOtherRegions(stores.directory());
           }
           membership.start(host, build);
-          second.stopOnceFound(loop, membership.storeTrust());
+          forks.stopOnceFound(loop, membership.storeTrust());
         };
     var _ = identity.known().thenRunAsync(start, loop::execute);
     return new HostLoop(

@@ -92,9 +92,9 @@ record NodeComponents(
     backing.follow(identity);
     AtomicBoolean caughtUp = new AtomicBoolean();
     loop.execute(() -> noteCatchUp(loop, store, caughtUp));
-    DirectoryForkGuard second = new DirectoryForkGuard(store);
+    StoreForkGuard forks = new StoreForkGuard(store);
     if (!config.is(Role.HOST)) {
-      loop.execute(() -> second.tellOnceFound(loop, config.seeds()));
+      loop.execute(() -> forks.tellOnceFound(loop, config.seeds()));
     }
     List<CompletableFuture<HostLoop>> starting =
         IntStream.range(0, config.is(Role.HOST) ? config.host().loops() : 0)
@@ -108,7 +108,7 @@ record NodeComponents(
                         identity,
                         build,
                         () -> caughtUp.get() && !Rehearsals.pending(),
-                        second))
+                        forks))
             .toList();
     List<HostLoop> hosts = starting.stream().map(CompletableFuture::join).toList();
     List<Gateway> gateways =

@@ -246,6 +246,14 @@ public final class StoreNode {
     return running instanceof Running now && now.holdings().ranSecondDirectory();
   }
 
+  /**
+   * What shows that a group which this node has led went back to before it gave a shard to another,
+   * or null. Both then hold that shard, so the region must not serve.
+   */
+  public @Nullable String wentBack() {
+    return running instanceof Running now ? now.steward().wentBack() : null;
+  }
+
   /** As of a second ago. */
   public DiskStatus disk() {
     return running instanceof Running now

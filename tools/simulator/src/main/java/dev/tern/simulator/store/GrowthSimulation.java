@@ -6,6 +6,7 @@ import dev.tern.core.port.Result;
 import dev.tern.core.store.Commit;
 import dev.tern.core.store.GroupLayout;
 import dev.tern.store.raft.group.scrub.ScrubSettings;
+import dev.tern.testkit.invariant.Violation;
 import dev.tern.testkit.simulation.SeedReport;
 import dev.tern.testkit.world.World;
 import java.util.HashSet;
@@ -91,6 +92,11 @@ public final class GrowthSimulation {
       erasure.erase(standby);
     }
     awaitMoves(groups);
+    for (StoreMachine machine : cluster.machines) {
+      if (machine.wentBack() instanceof String seen) {
+        throw new Violation("one bad disk stops no region", machine + " says that " + seen);
+      }
+    }
     if (standby != null && world.chance(0.5)) {
       promote(standby);
       return;

@@ -350,6 +350,11 @@ final class StoreMachine {
     return self.address().region();
   }
 
+  /** See {@link StoreNode#wentBack}. */
+  @Nullable String wentBack() {
+    return running instanceof Running now ? now.node().wentBack() : null;
+  }
+
   boolean isReady() {
     return running != null && running.node().ready();
   }

@@ -98,7 +98,7 @@ public final class ShardCustody {
     return phase.compareTo(Phase.SEALED) <= 0;
   }
 
-  boolean is(Phase wanted, long ofMove) {
+  public boolean is(Phase wanted, long ofMove) {
     return phase == wanted && move == ofMove;
   }
 

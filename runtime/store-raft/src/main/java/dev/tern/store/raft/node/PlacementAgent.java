@@ -143,6 +143,11 @@ public final class PlacementAgent {
     return new GuestFounders(holdings.firstGroup(), spaces);
   }
 
+  /** See {@link ShardMover#wentBack}. */
+  public @Nullable String wentBack() {
+    return mover.wentBack();
+  }
+
   public void stop() {
     round.cancel();
   }

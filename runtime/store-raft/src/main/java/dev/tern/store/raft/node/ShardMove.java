@@ -38,7 +38,8 @@ final class ShardMove {
       LocalReplica replica,
       TableMachine machine,
       int group,
-      ShippingService shipping) {}
+      ShippingService shipping,
+      Consumer<String> wentBack) {}
 
   private final Source source;
   private final int shard;
@@ -111,13 +112,31 @@ final class ShardMove {
     there(
         new MoveStep.Refuse(),
         target -> {
-          if (custody.phase() == Phase.SEALED && target.custody().taken()) {
-            LOG.info("Shard {} had moved before its source was told", shard);
-            release();
+          if (target.custody().taken()) {
+            long move = custody.move();
+            // Another leader may have sealed it since this one last looked.
+            here(move, new MoveStep.Look(), () -> settleTaken(move));
           } else {
             resume(target.coldStart());
           }
         });
+  }
+
+  /** A group takes a shard only once its source has sealed it, and none is resumed after that. */
+  private void settleTaken(long move) {
+    if (custody.is(Phase.SEALED, move)) {
+      LOG.info("Shard {} had moved before its source was told", shard);
+      release();
+      return;
+    }
+    if (custody.is(Phase.LEAVING, move)) {
+      source
+          .wentBack()
+          .accept(
+              "store group %d saw group %d hand it shard %d"
+                  .formatted(custody.peer(), source.group(), shard));
+    }
+    end(custody);
   }
 
   private void resume(long coldStart) {

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,6 +43,7 @@ final class ShardMover {
   private final boolean guest;
   private final Set<Integer> sweeping = new HashSet<>();
   private final Map<Integer, Rest> resting = new HashMap<>();
+  private volatile @Nullable String wentBack;
 
   ShardMover(
       Loop loop,
@@ -74,7 +76,9 @@ final class ShardMover {
               && loop.millis() < it.untilMs())
           && sweeping.add(group)) {
         Sweep sweep =
-            new Sweep(new ShardMove.Source(loop, workers, routes, local, machine, group, shipping));
+            new Sweep(
+                new ShardMove.Source(
+                    loop, workers, routes, local, machine, group, shipping, this::noteWentBack));
         workers.read(
             loop,
             // A promotion reaches the groups one by one.
@@ -85,6 +89,19 @@ final class ShardMover {
             all -> sweep.start(view.term(), all),
             () -> sweeping.remove(group));
       }
+    }
+  }
+
+  /** What shows that a group has gone back to before a move, or null. Any thread may ask. */
+  @Nullable String wentBack() {
+    return wentBack;
+  }
+
+  /** The shard is then in two groups, so the region must stop. Each new leader finds that again. */
+  private void noteWentBack(String seen) {
+    if (wentBack == null) {
+      wentBack = seen;
+      LOG.error("This region's store has gone back in time: {}, and still holds it", seen);
     }
   }
 
