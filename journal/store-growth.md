@@ -35,8 +35,8 @@ After any failure the source's leader, whoever that is by then, logs `Refuse` in
 - **One server.** `Take` follows `Seal`, and `Resume` follows a `Refuse` that came before any `Take`. The target's log orders those two.
 - **Nothing is lost.** Keys are noted from before the first page, and the last pass begins after the seal is applied. `Take` needs every page. `Release` needs `Take`.
 - **A group that goes back whole** has a cold start. In the target that spoils the attempt. In either, it ends a sealed shard's epoch and changes the id that fences show, so the shard asks its witnesses.
-  A source that goes back to before a move believes that it holds the shard. That is the fault of any old store, and only witnesses can find it.
-- **Witnesses** are chosen by a shard's founding group, so a move does not change them. One commit that is in flight during a move may be witnessed by a node that also stores the new group.
+  A source that goes back to before a move believes that it holds the shard. That is the fault of any old store, which witnesses can find. So [does the source](bugs/F2-a-shard-in-two-groups-was-ignored.md), once it tries to move the shard again.
+- **Witnesses** are chosen by a shard's founding group, so a move does not change them. One counts only if it has no replica of [the group that took the batch](bugs/F1-a-moved-shard-skipped-its-witness.md).
 - **Founding.** Group 0 logs the founders of each new group, once.
 - **A promotion.** Each step bears the vector of the one before as its needs, so a cut is a prefix of the move. A group opens only once the topology lists it, so the cut has every group with a shard.
   The promoted store adopts each further group before it lists it, since the old site may still be shipping a namesake.

@@ -12,7 +12,7 @@ This was the first form, and is still what a commit falls back on. Most now [sen
 2. A fence check does the same for a shard whose last owner's batch may never have been witnessed. So only an epoch's first read waits.
 3. If there is no such witness, as in a region of three nodes, nothing waits. The commit's replication tells the replicas' nodes.
 4. After a cold start a shard waits up to a second for all its witnesses, and not only for most. Those that answer first may be the ones that restarted.
-5. Each store group has five witnesses of its own, so a witness hears no more commits than a leader does. With five nodes or fewer they are the same.
+5. Each founding group of the store has five witnesses of its own, which [the groups that grow from it share](bugs/F3-a-witness-crowded-out-journals.md). So in a store that has not grown, a witness hears no more commits than a leader does. With five nodes or fewer they are the same.
 
 ## Why marks alone cannot overlap the replication
 
@@ -79,8 +79,8 @@ A witness that is new to a shard lacks the batches in flight, so the next two or
 Each committed byte is sent once more, and a witness holds it for up to 0.3 s. The messages are as many as before. After a cold start each shard is fenced twice, and each host asks each witness.
 At first each shard asked by itself, ten times a second. One seed of 700 then buried a link to a silent witness for a minute.
 
-**What it narrows.** A witness that is silent for those seconds, and answers later, used to stop the region then. Of batches that it only holds it now says nothing, since an epoch has begun without them.
-So the last milliseconds of a host that died as two disks went back are missed if that witness was out of reach, as the promises already say.
+**What it narrows.** A witness that is silent for those seconds, and answers later, is too late to give its batches back. It [stops the region](bugs/N3-a-late-witness-said-nothing.md) if the host had told it that the store had them, as a host does within 10 ms.
+If the host died first, the witness can only report that they may be lost.
 
 **A backup could be torn, and say that it was whole.** If a store went back between the roll call and the cut, the view lacked a confirmed batch, and the closing check found the store mended and trusted.
 The roll call makes every shard take its late batches. So it now first notes the store's cold starts, and a cut that is pinned with any others is begun again (`LateBatchBackupTest`). A review found this, and no seed had.

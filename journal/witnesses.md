@@ -57,7 +57,7 @@ These could be narrowed:
 
 - **What only one silent region had heard,** with four regions or more, is noticed when that region answers. A handover is never among that.
 - **A copy from before any other region had joined** knows of nobody to ask, until one of them calls.
-- **A witness that is more than 64 writing epochs behind** is not checked against.
+- **A region that is more than [1,024 writing epochs](bugs/N4-a-region-that-was-away-for-64-epochs.md) behind** is not checked against. Nor is a dropped host of the shard's own region after 64.
 
 ## Why a region that restarts while cut off must wait
 

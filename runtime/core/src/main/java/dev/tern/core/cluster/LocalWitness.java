@@ -26,7 +26,7 @@ public record LocalWitness(Address address, long run) {
   }
 
   /**
-   * Those of a later store group than the first. Each commit is told to them, so each group has its
+   * Those of a later founding group than the first. Each commit is told to them, so each has its
    * own, which change little as nodes come and go.
    */
   static List<LocalWitness> among(Assignment assignment, int group) {

@@ -32,6 +32,12 @@ public final class RollbackState {
   public static final String UNVOUCHED =
       "Most of this region's store has restarted, and too few other regions have yet said that it is not an old copy, so it confirms nothing. Start them, or mend the links. If one is gone for good, run 'tern promote' for it or, if it has no standby, 'tern lose'.";
 
+  public static final String MAY_LACK =
+      "This region's store has restarted, and lacks updates that were on their way to it as their host stopped. If no disk lost a synced write or was put back, they were never confirmed, and there is nothing to do. Otherwise they may be lost. The node's log names their shards.";
+
+  /** Nothing can settle that doubt, so it is shown only for so long. */
+  private static final int MAY_LACK_SHOWN_MS = 3_600_000;
+
   private final Loop loop;
   private final Network network;
   private final Address self;
@@ -62,6 +68,7 @@ public final class RollbackState {
   private boolean ticking;
   private int asked;
   private volatile String problem = "";
+  private volatile boolean mayLack;
 
   RollbackState(
       Loop loop,
@@ -170,7 +177,17 @@ public final class RollbackState {
     announce(new RollbackEvidence(seen, List.of(coldStart)));
   }
 
-  /** Stops the region, which has run a second directory, whichever store its hosts have now. */
+  /** Reports a batch that the store lacks, and that may or may not have been confirmed. */
+  public void mayLack(String batch) {
+    LOG.warn(
+        "A witness was too late to give the store {}.{}", batch, mayLack ? "" : " " + MAY_LACK);
+    if (!mayLack) {
+      mayLack = true;
+      loop.scheduleMs(MAY_LACK_SHOWN_MS, () -> mayLack = false);
+    }
+  }
+
+  /** Stops the region, whose store has two histories, whichever store its hosts have now. */
   public void ranApart(String seen) {
     announce(RollbackEvidence.ofAnyStore(seen));
   }
@@ -193,7 +210,11 @@ public final class RollbackState {
 
   /** What an operator should know, or nothing. Any thread may ask. */
   public String problem() {
-    return !stopped() && database.tooFew() ? DatabaseWitnesses.TOO_FEW : problem;
+    if (!stopped() && database.tooFew()) {
+      return DatabaseWitnesses.TOO_FEW;
+    }
+    String worse = problem;
+    return worse.isEmpty() && mayLack ? MAY_LACK : worse;
   }
 
   /** A store group's witnesses in its own region, but for this host. A database has one set. */

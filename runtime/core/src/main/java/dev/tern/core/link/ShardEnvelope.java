@@ -103,6 +103,10 @@ public record ShardEnvelope(int from, int to, int shard, CommitStamp postmark, S
               .writeLong(it.ticket())
               .writeVarLong(it.witness())
               .writeList(it.shards(), (shard, to) -> to.writeVarLong(shard));
+      case ShardMessage.BatchesStored it ->
+          out.writeByte(65).writeList(it.tickets(), (ticket, to) -> to.writeVarLong(ticket));
+      case ShardMessage.BatchInDoubt it ->
+          it.mark().write(out.writeByte(66).writeVarLong(it.shard()));
       case ShardMessage.Batches it ->
           out.writeByte(64)
               .writeLong(it.ticket())
@@ -307,6 +311,8 @@ public record ShardEnvelope(int from, int to, int shard, CommitStamp postmark, S
           new ShardMessage.AskBatches(
               in.readLong(), in.readVarInt(), in.readList(Input::readVarInt));
       case 64 -> new ShardMessage.Batches(in.readLong(), in.readVarInt(), in.readBytes());
+      case 65 -> new ShardMessage.BatchesStored(in.readList(Input::readVarLong));
+      case 66 -> new ShardMessage.BatchInDoubt(in.readVarInt(), CommitMark.read(in));
       case 47 ->
           new Release(
               ActorId.read(in),

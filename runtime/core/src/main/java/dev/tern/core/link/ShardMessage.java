@@ -113,6 +113,15 @@ public sealed interface ShardMessage {
    */
   record Batches(long ticket, int witness, byte[] batches) implements AboutMarks {}
 
+  /** Tells a witness that the store has all the batches of these {@link HoldMarks}. */
+  record BatchesStored(List<Long> tickets) implements AboutMarks {}
+
+  /**
+   * Tells a shard's owner of an earlier epoch's last batch, for which the witness had vouched. It
+   * never heard whether that was stored.
+   */
+  record BatchInDoubt(int shard, CommitMark mark) implements AboutMarks {}
+
   /** Stops of letters, from one region's keeper of bans to another's. Not acknowledged. */
   record Offences(byte[] packed) implements ShardMessage {}
 

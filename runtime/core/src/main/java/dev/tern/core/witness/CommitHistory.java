@@ -8,6 +8,7 @@ import dev.tern.core.shard.StoreKeys;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,8 +16,14 @@ import org.jspecify.annotations.Nullable;
  * also stores where the epochs before it ended. Writing on after going back therefore hides no gap.
  */
 final class CommitHistory {
-  /** A witness that has missed more epochs than this can no longer be checked against. */
+  /** So many are kept once every other region has been checked against. */
   private static final int KEPT_EPOCHS = 64;
+
+  /** So many are kept for one that is away. It cannot be checked against if it misses more. */
+  private static final int MOST_EPOCHS = 1024;
+
+  /** An epoch that has stored its list stores a shorter one only if that saves so many. */
+  private static final int WORTH_DROPPING = 16;
 
   private final Shard shard;
   private final long run;
@@ -27,7 +34,9 @@ final class CommitHistory {
   private final ArrayDeque<CommitMark> unconfirmed = new ArrayDeque<>(0);
   private CommitMark committed = CommitMark.NONE;
   private long confirmedSequence;
-  private boolean begun;
+
+  /** How many {@link #earlier} marks this epoch has stored, or -1 before its first mark. */
+  private int storedEpochs = -1;
 
   CommitHistory(Shard shard, long run) {
     this.shard = shard;
@@ -89,12 +98,17 @@ final class CommitHistory {
         || (earlier.size() > KEPT_EPOCHS && mark.epoch() < earlier.getFirst().epoch());
   }
 
-  /** Adds its mark to the open batch, which has this number. */
-  void mark(long sequence) {
-    if (!begun) {
-      begun = true;
-      List<CommitMark> kept =
-          earlier.subList(Math.max(0, earlier.size() - KEPT_EPOCHS), earlier.size());
+  /**
+   * Adds its mark to the open batch, which has this number.
+   *
+   * @param allChecked whether every other region has answered this epoch
+   */
+  void mark(long sequence, BooleanSupplier allChecked) {
+    if (storedEpochs < 0
+        || (storedEpochs >= KEPT_EPOCHS + WORTH_DROPPING && allChecked.getAsBoolean())) {
+      storedEpochs =
+          Math.min(earlier.size(), allChecked.getAsBoolean() ? KEPT_EPOCHS : MOST_EPOCHS);
+      List<CommitMark> kept = earlier.subList(earlier.size() - storedEpochs, earlier.size());
       shard.put(
           StoreKeys.earlierMarks(), new Output().writeList(kept, CommitMark::write).toBytes());
     }

@@ -131,10 +131,16 @@ public final class CommitMarkGossip implements MarkExchange {
   public void receive(Peer from, int region, ShardMessage.AboutMarks message) {
     switch (message) {
       case ShardMessage.Marks it -> receive(from, region, it.notes());
-      case ShardMessage.HoldMarks it -> from.send(withinRegion(stored.hold(it)));
+      case ShardMessage.HoldMarks it -> from.send(withinRegion(stored.hold(from, it)));
       case ShardMessage.MarksHeld it -> stored.heard(it);
       case ShardMessage.AskBatches it -> from.send(withinRegion(batches.answer(it)));
       case ShardMessage.Batches it -> replays.heard(it);
+      case ShardMessage.BatchesStored it -> batches.heard(from, it);
+      case ShardMessage.BatchInDoubt it -> {
+        if (shards[StoredMarkRounds.checkShard(it.shard())] instanceof RollbackDetector owner) {
+          owner.lookFor(it.mark());
+        }
+      }
     }
   }
 
@@ -142,7 +148,7 @@ public final class CommitMarkGossip implements MarkExchange {
     List<CommitMarkMessage> answers = new ArrayList<>();
     for (CommitMarkMessage note : notes) {
       if (region == cluster.region() && note.question() != 0) {
-        answers.add(witness(from, note));
+        witness(from, note, answers);
       } else if (region == cluster.region() && note.answers() == 0) {
         remember(note.shard(), note.sender().committed());
       } else if (shards[note.shard()] instanceof RollbackDetector witnesses
@@ -155,12 +161,24 @@ public final class CommitMarkGossip implements MarkExchange {
     }
   }
 
-  /** Takes the mark of a shard of this region, and returns the first answer. */
-  private CommitMarkMessage witness(Peer from, CommitMarkMessage note) {
+  /**
+   * Takes the mark of a shard of this region, and adds an answer for each mark to be looked for.
+   */
+  private void witness(Peer from, CommitMarkMessage note, List<CommitMarkMessage> answers) {
+    CommitMark inDoubt = fenced(note.shard(), note.sender().epoch());
+    if (!inDoubt.equals(CommitMark.NONE)) {
+      from.send(withinRegion(new ShardMessage.BatchInDoubt(note.shard(), inDoubt)));
+    }
+    if (!note.receiver().committed().equals(CommitMark.NONE)) {
+      remembered.checkedBy(note.shard(), note.sender().epoch());
+    }
+    // A database's owner replaces no mark that it has not been shown.
+    if (!store.mayFailOverToALateCopy()) {
+      remembered.unchecked(note.shard()).forEach(it -> answers.add(note.answer(it, false)));
+    }
     CommitMark held = remembered(note.shard());
     if (note.mayReplace(held)) {
       remember(note.shard(), note.sender().committed());
-      batches.fenced(note.shard(), note.sender().epoch());
       if (note.trusted()) {
         cluster.storeTrust().holdsMarkOf(note.shard());
       }
@@ -169,7 +187,7 @@ public final class CommitMarkGossip implements MarkExchange {
         remembered.afterSave(note.question(), () -> queue(asker, note.answer(held, true)));
       }
     }
-    return note.answer(held, false);
+    answers.add(note.answer(held, false));
   }
 
   @Override
@@ -208,9 +226,27 @@ public final class CommitMarkGossip implements MarkExchange {
     return remembered.of(shard);
   }
 
+  /** All the marks that this host would have a new owner look for, which is on this host. */
+  List<CommitMark> showOwn(int shard, long epoch) {
+    List<CommitMark> marks = new ArrayList<>(remembered.unchecked(shard));
+    remembered.checkedBy(shard, epoch);
+    marks.add(remembered(shard));
+    return marks;
+  }
+
   void remember(int shard, CommitMark mark) {
+    remembered.add(shard, batches.fenced(shard, mark.epoch()));
     remembered.add(shard, mark);
     batches.stored(shard, mark);
+  }
+
+  /**
+   * Says that an owner of this epoch asks what the store should hold. Returns the mark of a batch
+   * that it may or may not have had, if there is one.
+   */
+  CommitMark fenced(int shard, long epoch) {
+    remembered.add(shard, batches.fenced(shard, epoch));
+    return batches.takeInDoubt(shard);
   }
 
   /** Null unless the shard is open in that epoch, and may confirm. */

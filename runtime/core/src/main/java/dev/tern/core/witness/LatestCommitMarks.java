@@ -6,7 +6,9 @@ import dev.tern.core.Limits;
 import dev.tern.core.cluster.Cluster;
 import dev.tern.core.link.CommitMark;
 import dev.tern.core.port.Loop;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,9 +18,13 @@ final class LatestCommitMarks {
   /** Less than a host lingers after it has drained, so that its last marks are saved. */
   private static final int SAVE_AFTER_MS = 100;
 
+  /** The oldest are kept, since a witness that is back is told later marks before it is asked. */
+  private static final int MOST_UNCHECKED = 8;
+
   private final Loop loop;
   private final Cluster cluster;
   private final CommitMark[] marks = new CommitMark[Limits.SHARDS];
+  private final Map<Integer, List<CommitMark>> unchecked = new HashMap<>();
   private final Map<Long, Runnable> waiting = new LinkedHashMap<>();
   private CommitMarkStorage disk = CommitMarkStorage.NONE;
   private int region = -1;
@@ -40,17 +46,39 @@ final class LatestCommitMarks {
     return marks[shard];
   }
 
+  /**
+   * The last marks of earlier runs, which no owner is known to have looked for in its store. A
+   * later run's mark may get here before that owner's question, or an answer may be lost.
+   */
+  List<CommitMark> unchecked(int shard) {
+    load();
+    return unchecked.getOrDefault(shard, List.of());
+  }
+
+  /** Says that the owner of this epoch has been shown them. */
+  void checkedBy(int shard, long epoch) {
+    if (epoch >= of(shard).epoch()) {
+      unchecked.remove(shard);
+    }
+  }
+
   private void load() {
     if (region != cluster.region()) {
       region = cluster.region();
       Input found = new Input(disk.found());
       boolean ours = found.remaining() > 0 && found.readVarInt() == region;
       Arrays.setAll(marks, _ -> ours ? CommitMark.read(found) : CommitMark.NONE);
+      unchecked.clear();
     }
   }
 
   void add(int shard, CommitMark mark) {
     if (mark.isAfter(of(shard))) {
+      if (!mark.sameRun(marks[shard])
+          && marks[shard].epoch() != 0
+          && unchecked(shard).size() < MOST_UNCHECKED) {
+        unchecked.computeIfAbsent(shard, _ -> new ArrayList<>(1)).add(marks[shard]);
+      }
       marks[shard] = mark;
       if (!unsaved && disk != CommitMarkStorage.NONE) {
         unsaved = true;

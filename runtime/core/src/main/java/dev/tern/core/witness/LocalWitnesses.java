@@ -297,7 +297,7 @@ final class LocalWitnesses {
         CommitMarkMessage.toLocalWitness(
             shard.number(),
             new CommitStamp(shard.epoch(), it.told),
-            ofDatabase ? it.shown : CommitMark.NONE,
+            it.shown,
             it.question,
             round,
             it.toldOfTrust,

@@ -36,6 +36,7 @@ final class RollbackDetector implements ShardWitnesses {
   private long askedAtMs;
   private long quorumAtMs = Long.MAX_VALUE;
   private boolean consulted;
+  private boolean warm;
   private boolean unsaved;
   private boolean saveDue;
   private boolean contradicted;
@@ -106,8 +107,10 @@ final class RollbackDetector implements ShardWitnesses {
               "a host saw shard %d reach epoch %d".formatted(shard.number(), shard.epoch()),
               coldStart);
     }
-    judgeRemembered(exchange.remembered(shard.number()));
-    boolean warm = coldStart != Store.NO_COLD_START && coldStart == shard.meta().trustedColdStart();
+    warm = coldStart != Store.NO_COLD_START && coldStart == shard.meta().trustedColdStart();
+    CommitMark inDoubt = exchange.fenced(shard.number(), shard.epoch());
+    exchange.showOwn(shard.number(), shard.epoch()).forEach(this::judgeRemembered);
+    lookFor(inDoubt);
     local.opened();
     remote.opened(warm);
     consulted = true;
@@ -238,7 +241,7 @@ final class RollbackDetector implements ShardWitnesses {
     // A batch that saves no more than this gets no mark. Two regions would answer each other for
     // ever, and a try with an old store would leave marks that the right one lacks.
     if (writes) {
-      history.mark(sequence);
+      history.mark(sequence, remote::allAnswered);
     }
   }
 
@@ -479,6 +482,17 @@ final class RollbackDetector implements ShardWitnesses {
             && (remote.allAnswered() || quorumAtMs <= nowMs() - PATIENCE_MS);
     if (answeredEnough && local.ofDatabase() && exchange.others().length > 0) {
       cluster.storeTrust().vouchFor(shard.number());
+    }
+  }
+
+  /**
+   * Takes the mark of a batch whose host died before its witness had heard the outcome. If a cold
+   * start came too, and the witness was too late to give it back, a crash and a loss look the same.
+   * A crash must not stop the region, so this only reports it.
+   */
+  void lookFor(CommitMark inDoubt) {
+    if (!warm && inDoubt.epoch() < shard.epoch() && !history.holds(inDoubt)) {
+      cluster.storeTrust().mayLack("%s of shard %d".formatted(inDoubt, shard.number()));
     }
   }
 

@@ -8,6 +8,7 @@ import dev.tern.core.cluster.LocalWitness;
 import dev.tern.core.link.CommitMark;
 import dev.tern.core.link.ShardMessage;
 import dev.tern.core.port.Loop;
+import dev.tern.core.port.Peer;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.WitnessWait;
 import dev.tern.core.store.Commit;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,18 +52,33 @@ final class StoredMarkRounds {
 
   private record Sent(LocalWitness to, long atNanos, List<Told> marks) {}
 
+  /** A commit whose batches were sent ahead, until the store has answered. */
+  private static final class Ahead {
+    final Sent sent;
+    final boolean busy;
+    boolean held;
+
+    Ahead(Sent sent, boolean busy) {
+      this.sent = sent;
+      this.busy = busy;
+    }
+  }
+
   private final Loop loop;
   private final Store store;
   private final CommitMarkGossip exchange;
   private final HeldBatches held;
   private final WitnessSpeeds speeds = new WitnessSpeeds();
   private final SequencedMap<Long, Sent> unanswered = new LinkedHashMap<>();
+  private final Map<Long, Ahead> ahead = new HashMap<>();
+  private final StoredNotices notices;
   private final List<Round> open = new ArrayList<>();
 
   /** Forgotten now and then, since the store does not say when a replica moves. */
   private final Map<Integer, List<LocalWitness>> apart = new HashMap<>();
 
   private long apartAtNanos;
+  private long aheadAtNanos;
   private long lastTicket;
   private long toldFirst;
 
@@ -70,7 +87,9 @@ final class StoredMarkRounds {
     this.store = store;
     this.exchange = exchange;
     this.held = held;
+    this.notices = new StoredNotices(loop, exchange);
     this.apartAtNanos = loop.nanos();
+    this.aheadAtNanos = loop.nanos() - StoredNotices.BUSY_NANOS;
     // An answer that was meant for an earlier run of this host must match no ticket.
     this.lastTicket = exchange.nextRun() >>> 24;
   }
@@ -92,7 +111,8 @@ final class StoredMarkRounds {
       long epoch = in.readVarLong();
       long sequence = in.readVarLong();
       Input writes = in.readSlice();
-      if (exchange.trustedHistory(number, epoch) instanceof CommitHistory history
+      if (store.groupOf(number) == group
+          && exchange.trustedHistory(number, epoch) instanceof CommitHistory history
           && history.shard().token() == token
           && history.before(sequence) instanceof CommitMark previous) {
         CommitMark mark = history.through(sequence);
@@ -101,43 +121,63 @@ final class StoredMarkRounds {
         LateBatch.write(batches, number, mark, previous.sequence(), writes);
       }
     }
-    List<LocalWitness> witnesses = apart(group, marks);
+    List<LocalWitness> witnesses = apart(group);
     if (marks.isEmpty() || witnesses.isEmpty()) {
       return WitnessWait.NO_TICKET;
     }
     LogVector needs = store.shipping() instanceof Shipping it ? it.seen() : LogVector.NONE;
-    return send(
-        first(group, witnesses),
-        marks,
-        stored.toBytes(),
-        needs.write(new Output(32)).toBytes(),
-        batches.toBytes());
+    long ticket =
+        send(
+            first(group, witnesses),
+            marks,
+            stored.toBytes(),
+            needs.write(new Output(32)).toBytes(),
+            batches.toBytes());
+    boolean busy = loop.nanos() - aheadAtNanos < StoredNotices.BUSY_NANOS;
+    aheadAtNanos = loop.nanos();
+    ahead.put(ticket, new Ahead(unanswered.lastEntry().getValue(), busy));
+    return ticket;
   }
 
   /** Begins the wait for what the store has passed, and no witness yet holds. */
   WitnessWait begin(int group, List<Shard> shards, long[] written, int[] stale, long ticket) {
-    if (apart(group).isEmpty()) {
-      return WitnessWait.NONE;
+    if (ahead.remove(ticket) instanceof Ahead it) {
+      if (it.held) {
+        witnessed(it.sent);
+      }
+      if (stale.length == 0) {
+        notices.add(it.sent.to(), ticket, it.busy);
+      }
     }
-    List<Told> marks = new ArrayList<>(0);
+    // A shard that has just moved may still be in the commits of its last group.
+    boolean hasWitness = !apart(group).isEmpty();
+    Map<Integer, List<Told>> byGroup = new TreeMap<>();
     for (int i = 0; i < shards.size(); i++) {
       Shard shard = shards.get(i);
-      if (WitnessWait.passed(shard, stale)) {
+      int own = store.groupOf(shard.number());
+      if ((own == group ? hasWitness : !apart(own).isEmpty()) && WitnessWait.passed(shard, stale)) {
         CommitMark mark = shard.witnesses().unwitnessed(written[i]);
         if (!mark.equals(CommitMark.NONE)) {
           exchange.remember(shard.number(), mark);
-          marks.add(new Told(shard, mark));
+          byGroup.computeIfAbsent(own, _ -> new ArrayList<>()).add(new Told(shard, mark));
         }
       }
     }
-    if (marks.isEmpty()) {
+    if (byGroup.isEmpty()) {
       return WitnessWait.NONE;
     }
+    List<Round> rounds = new ArrayList<>(1);
+    byGroup.forEach((own, marks) -> rounds.add(begin(own, marks, ticket)));
+    return () -> rounds.stream().allMatch(Round::over);
+  }
+
+  private Round begin(int group, List<Told> marks, long ticket) {
     Round round = new Round(group, marks);
     open.add(round);
-    if (unanswered.get(ticket) instanceof Sent ahead
-        && Set.copyOf(ahead.marks()).containsAll(marks)) {
-      round.await(ticket, ahead);
+    if (unanswered.get(ticket) instanceof Sent sent
+        && apart(group).contains(sent.to())
+        && Set.copyOf(sent.marks()).containsAll(marks)) {
+      round.await(ticket, sent);
     } else {
       round.tellFirst();
     }
@@ -145,14 +185,17 @@ final class StoredMarkRounds {
   }
 
   /** Takes another host's marks and batches, and returns the answer. */
-  ShardMessage.MarksHeld hold(ShardMessage.HoldMarks request) {
+  ShardMessage.MarksHeld hold(Peer host, ShardMessage.HoldMarks request) {
     for (Input in = new Input(request.marks()); in.remaining() > 0; ) {
       exchange.remember(readShard(in), CommitMark.read(in));
     }
     boolean all = true;
-    for (Input in = new Input(request.batches()); in.remaining() > 0; ) {
-      LateBatch batch = LateBatch.read(in);
-      all &= held.hold(batch, request.needs(), exchange.remembered(batch.shard()));
+    if (request.batches().length > 0) {
+      HeldBatches.Outcome outcome = held.await(host, request.ticket());
+      for (Input in = new Input(request.batches()); in.remaining() > 0; ) {
+        LateBatch batch = LateBatch.read(in);
+        all &= held.hold(batch, request.needs(), outcome, exchange.remembered(batch.shard()));
+      }
     }
     return new ShardMessage.MarksHeld(request.ticket(), all);
   }
@@ -173,14 +216,32 @@ final class StoredMarkRounds {
       return;
     }
     speeds.answered(sent.to(), loop.nanos() - sent.atNanos());
-    if (answer.all()) {
-      sent.marks().forEach(it -> it.shard().witnesses().witnessed(it.mark()));
+    if (ahead.get(answer.ticket()) instanceof Ahead it) {
+      it.held = answer.all(); // Only the store's answer says which group has taken each batch.
+    } else if (answer.all()) {
+      witnessed(sent);
     }
     for (Round round : List.copyOf(open)) {
-      if (round.isWitnessed()) {
+      if (round.isWitnessed() || (answer.all() && round.asked.contains(answer.ticket()))) {
         round.end();
       } else if (round.awaitedTicket == answer.ticket()) {
         round.tellFirst();
+      }
+    }
+  }
+
+  /** A witness counts for the batches of the groups of which it has no replica. */
+  private void witnessed(Sent sent) {
+    int checked = -1;
+    boolean counts = false;
+    for (Told it : sent.marks()) {
+      int own = store.groupOf(it.shard().number());
+      if (own != checked) {
+        checked = own;
+        counts = apart(own).contains(sent.to());
+      }
+      if (counts) {
+        it.shard().witnesses().witnessed(it.mark());
       }
     }
   }
@@ -207,18 +268,9 @@ final class StoredMarkRounds {
       unanswered.pollFirstEntry();
     }
     unanswered.put(++lastTicket, new Sent(to, loop.nanos(), told));
+    notices.sendTo(to);
     exchange.send(to, new ShardMessage.HoldMarks(lastTicket, marks, needs, batches));
     return lastTicket;
-  }
-
-  /** A shard that has just moved may still be in the commits of its last group. */
-  private List<LocalWitness> apart(int group, List<Told> marks) {
-    List<LocalWitness> found = apart(group);
-    for (int i = 0; i < marks.size(); i++) {
-      int own = store.groupOf(marks.get(i).shard().number());
-      found = own == group ? found : found.stream().filter(apart(own)::contains).toList();
-    }
-    return found;
   }
 
   /** The group's witnesses that share a node neither with this host nor with a replica. */
@@ -240,11 +292,15 @@ final class StoredMarkRounds {
     return found;
   }
 
-  /** The marks of one commit or fence check. One witness is awaited first, and then any. */
-  private final class Round implements WitnessWait {
+  /** One group's marks of a commit or fence check. One witness is awaited first, and then any. */
+  private final class Round {
     final int group;
     final List<Told> marks;
-    long awaitedTicket = NO_TICKET;
+    long awaitedTicket = WitnessWait.NO_TICKET;
+
+    /** An answer to one of these ends it, even if a shard has moved on since it was stored. */
+    final List<Long> asked = new ArrayList<>(1);
+
     Loop.@Nullable Timer timer;
     boolean over;
 
@@ -253,8 +309,7 @@ final class StoredMarkRounds {
       this.marks = marks;
     }
 
-    @Override
-    public boolean over() {
+    boolean over() {
       return over;
     }
 
@@ -276,7 +331,7 @@ final class StoredMarkRounds {
     }
 
     void tellFirst() {
-      List<LocalWitness> witnesses = apart(group, marks);
+      List<LocalWitness> witnesses = apart(group);
       if (witnesses.isEmpty()) {
         end();
       } else {
@@ -286,8 +341,8 @@ final class StoredMarkRounds {
     }
 
     void tellAll() {
-      List<LocalWitness> witnesses = apart(group, marks);
-      awaitedTicket = NO_TICKET;
+      List<LocalWitness> witnesses = apart(group);
+      awaitedTicket = WitnessWait.NO_TICKET;
       if (witnesses.isEmpty() || isWitnessed()) {
         end();
       } else {
@@ -299,7 +354,12 @@ final class StoredMarkRounds {
     private long tell(LocalWitness witness) {
       Output out = new Output(16 * marks.size());
       marks.forEach(it -> it.mark().write(out.writeVarLong(it.shard().number())));
-      return send(witness, marks, out.toBytes(), NOTHING, NOTHING);
+      long ticket = send(witness, marks, out.toBytes(), NOTHING, NOTHING);
+      if (asked.size() == MOST_UNANSWERED) {
+        asked.removeFirst();
+      }
+      asked.add(ticket);
+      return ticket;
     }
 
     private void after(long nanos, Runnable step) {

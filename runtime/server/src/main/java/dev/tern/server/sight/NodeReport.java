@@ -50,6 +50,7 @@ record NodeReport(
             .filter(
                 it ->
                     RollbackState.UNVOUCHED.equals(it.problem())
+                        || RollbackState.MAY_LACK.equals(it.problem())
                         || DatabaseWitnesses.TOO_FEW.equals(it.problem())
                         || it.topology().is(it.region(), Topology.Standing.LEAVING))
             .flatMap(it -> Stream.ofNullable(it.problem()));

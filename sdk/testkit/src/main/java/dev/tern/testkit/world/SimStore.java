@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiFunction;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -72,7 +73,7 @@ public final class SimStore {
   private final List<Long> coldStartNanos = new ArrayList<>();
   private long slowNanos;
   private boolean database;
-  private Predicate<String> isOnNode = _ -> false;
+  private BiPredicate<Integer, String> isOnNode = (_, _) -> false;
   private int scansToFail;
   private DiskRoom room = DiskRoom.AMPLE;
 
@@ -199,6 +200,11 @@ public final class SimStore {
 
   /** The same, for the nodes with these names. */
   public void putOn(Predicate<String> nodes) {
+    putGroupsOn((_, node) -> nodes.test(node));
+  }
+
+  /** The same, for each group by its number. */
+  public void putGroupsOn(BiPredicate<Integer, String> nodes) {
     isOnNode = nodes;
   }
 
@@ -401,7 +407,7 @@ public final class SimStore {
 
     @Override
     public boolean hasReplicaOn(int group, Address host) {
-      return isOnNode.test(host.host());
+      return isOnNode.test(group, host.host());
     }
 
     @Override

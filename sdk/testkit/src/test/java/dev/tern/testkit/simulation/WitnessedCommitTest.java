@@ -3,26 +3,16 @@ package dev.tern.testkit.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.spi.Answer;
-import dev.tern.api.spi.Request;
-import dev.tern.core.ActorId;
 import dev.tern.core.caller.CallerSettings;
 import dev.tern.core.store.Store;
-import dev.tern.testkit.cluster.RegionShape;
 import dev.tern.testkit.cluster.SimClient;
-import dev.tern.testkit.cluster.SimCluster;
 import dev.tern.testkit.cluster.SimNode;
-import dev.tern.testkit.cluster.SimRegion;
-import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.probe.SingleProbeRef;
-import dev.tern.testkit.probe.SingleProbeType;
 import dev.tern.testkit.world.SimLinks;
-import dev.tern.testkit.world.SimProcess;
 import dev.tern.testkit.world.SimStore;
-import dev.tern.testkit.world.World;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -36,113 +26,11 @@ final class WitnessedCommitTest {
   /** Too short for any node to be dropped. */
   private static final int BRIEF_MS = 300;
 
-  private static final class Region {
-    final World world = new World(1);
-    final SimCluster cluster = new SimCluster(world, Simulation.PROBES, Wiring.DIRECT);
-    final SimRegion only;
-    final SimClient client;
-    final String key;
-
-    Region(int nodes, int groups, String key) {
-      this.key = key;
-      only = cluster.start(new RegionShape("only", nodes, 2, groups, 1 << 20));
-      client = only.connect(CallerSettings.defaults());
-      assertThat(cluster.awaitReady(20_000)).isTrue();
-      world.runForMs(5000);
-      assertThat(answer(append(1))).isInstanceOf(Answer.Confirmed.class);
-      world.runForMs(2000);
-      cluster.links().loseBehindCuts();
-    }
-
-    Region(int nodes) {
-      this(nodes, 1, "purse");
-    }
-
-    List<Answer> append(long tag) {
-      return send(SingleProbeRef.Requests.append(key, tag, 0));
-    }
-
-    /** Too large to be sent to a witness as it leaves, which is therefore told only its mark. */
-    List<Answer> appendLarge(long tag) {
-      return send(SingleProbeRef.Requests.append(key, tag, 400_000));
-    }
-
-    List<Long> log() {
-      world.runForMs(4000);
-      return Objects.requireNonNull(HistoryRecorder.sight(answer(look()))).log();
-    }
-
-    void cutHostFromStore() {
-      SimProcess host = host().process();
-      cluster.links().add((from, to) -> from == host && to.role() == SimProcess.Role.STORE);
-    }
-
-    List<Answer> look() {
-      return send(SingleProbeRef.Requests.look(key));
-    }
-
-    List<Answer> send(Request request) {
-      List<Answer> answers = new ArrayList<>();
-      client.caller().call(request, answers::add);
-      return answers;
-    }
-
-    Answer answer(List<Answer> answers) {
-      assertThat(world.runUntil(() -> !answers.isEmpty(), 4000)).isTrue();
-      return answers.getFirst();
-    }
-
-    SimNode host() {
-      int shard = ActorId.of(SingleProbeType.INSTANCE.id(), key).shard();
-      String host = Objects.requireNonNull(client.routes().owner(shard)).host();
-      return only.nodes().stream().filter(it -> it.name().equals(host)).findAny().orElseThrow();
-    }
-
-    List<SimNode> others() {
-      SimNode host = host();
-      return only.nodes().stream().filter(it -> it != host).toList();
-    }
-
-    List<SimNode> putStoreOn(List<SimNode> nodes) {
-      only.store().putOn(nodes.stream().map(SimNode::name).toList()::contains);
-      return nodes;
-    }
-
-    /** Cuts the power of these and of the actor's host, and starts them with no marks. */
-    void restart(List<SimNode> nodes) {
-      for (SimNode node : Stream.concat(Stream.of(host()), nodes.stream()).toList()) {
-        node.losePower();
-        node.forgetMarks();
-        node.start();
-      }
-    }
-
-    /** Loses what the actor's host sends to these. */
-    SimLinks.Cut mute(List<SimNode> deaf) {
-      SimProcess host = host().process();
-      List<SimProcess> processes = deaf.stream().map(SimNode::process).toList();
-      SimLinks.Cut cut = (from, to) -> from == host && processes.contains(to);
-      cluster.links().add(cut);
-      return cut;
-    }
-
-    void assertStopsOn(SimStore.Copy old) {
-      only.store().putBack(old);
-      for (int i = 0; i < 8; i++) {
-        assertThat(answer(look())).isNotInstanceOf(Answer.Confirmed.class);
-        world.runForMs(500);
-      }
-      assertThat(only.nodes())
-          .filteredOn(it -> it.process().alive())
-          .allMatch(SimNode::stoppedForItsStore);
-    }
-  }
-
   @ParameterizedTest
   @CsvSource({"5, 1, a", "9, 4, a", "9, 4, b", "9, 4, c", "9, 4, d"})
   void aLossIsNoticedThoughTheHostAndAllReplicasDiedAsItAnswered(
       int nodes, int groups, String key) {
-    Region it = new Region(nodes, groups, key);
+    WitnessedRegion it = new WitnessedRegion(nodes, groups, key);
     List<SimNode> replicas = it.putStoreOn(it.others().subList(0, 3));
     SimStore.Copy old = it.only.store().copy();
     assertThat(it.answer(it.appendLarge(2))).isInstanceOf(Answer.Confirmed.class);
@@ -154,7 +42,7 @@ final class WitnessedCommitTest {
   @ParameterizedTest
   @CsvSource({"5, 1, a", "9, 4, a", "9, 4, b", "9, 4, c", "9, 4, d"})
   void andMendedIfTheWitnessHasTheBatch(int nodes, int groups, String key) {
-    Region it = new Region(nodes, groups, key);
+    WitnessedRegion it = new WitnessedRegion(nodes, groups, key);
     List<SimNode> replicas = it.putStoreOn(it.others().subList(0, 3));
     SimStore.Copy old = it.only.store().copy();
 
@@ -167,7 +55,7 @@ final class WitnessedCommitTest {
 
   @Test
   void severalBatchesAreMendedInOrderThoughTheirWitnessIsTheLastToAnswer() {
-    Region it = new Region(5);
+    WitnessedRegion it = new WitnessedRegion(5);
     SimNode last = it.others().getLast();
     List<SimNode> replicas = it.putStoreOn(it.others().subList(0, 3));
     SimStore.Copy old = it.only.store().copy();
@@ -189,7 +77,7 @@ final class WitnessedCommitTest {
 
   @Test
   void aLossFromBeforeThoseBatchesIsNoticed() {
-    Region it = new Region(5);
+    WitnessedRegion it = new WitnessedRegion(5);
     List<SimNode> replicas = it.putStoreOn(it.others().subList(0, 3));
     SimStore.Copy old = it.only.store().copy();
 
@@ -202,7 +90,7 @@ final class WitnessedCommitTest {
 
   @Test
   void aWitnessThatMissedABatchVouchesForNoLaterOne() {
-    Region it = new Region(5);
+    WitnessedRegion it = new WitnessedRegion(5);
     List<SimNode> replicas = it.putStoreOn(it.others().subList(0, 3));
     SimStore.Copy old = it.only.store().copy();
     it.only.store().slowDown(60);
@@ -220,7 +108,7 @@ final class WitnessedCommitTest {
 
   @Test
   void aCommitWaitsForItsWitnessWhileItIsStoredAndNotAfterwards() {
-    Region it = new Region(5);
+    WitnessedRegion it = new WitnessedRegion(5);
     it.only.store().slowDown(60);
     List<Answer> answers = it.append(2);
     it.world.runForMs(15);
@@ -234,7 +122,7 @@ final class WitnessedCommitTest {
   /** The witness hears nothing of the epoch in between, which has shown the actor without it. */
   @Test
   void aBatchIsNeverAppliedOnceAnotherEpochHasBegun() {
-    Region it = new Region(5);
+    WitnessedRegion it = new WitnessedRegion(5);
     SimNode first = it.host();
     SimNode witness = it.others().getLast();
     it.putStoreOn(it.others().subList(0, 3));
@@ -257,7 +145,7 @@ final class WitnessedCommitTest {
 
   @Test
   void theOneWitnessThatKnowsIsWaitedForThoughMostHaveAnswered() {
-    Region it = new Region(5);
+    WitnessedRegion it = new WitnessedRegion(5);
     SimNode last = it.others().getLast();
     List<SimNode> replicas = it.putStoreOn(it.others().subList(0, 3));
     SimStore.Copy old = it.only.store().copy();
@@ -271,7 +159,7 @@ final class WitnessedCommitTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3})
   void anyOneWitnessWillDoAndIsSoonTold(int hearing) {
-    Region it = new Region(5);
+    WitnessedRegion it = new WitnessedRegion(5);
     it.mute(it.others().stream().filter(node -> node != it.others().get(hearing)).toList());
     List<Answer> answers = it.append(2);
     it.world.runForMs(20);
@@ -282,7 +170,7 @@ final class WitnessedCommitTest {
   @ParameterizedTest
   @ValueSource(strings = {"a", "b", "c", "d"})
   void butNoneOnItsHostsNodeOrAReplicasAndItIsToldAgain(String key) {
-    Region it = new Region(5, 1, key);
+    WitnessedRegion it = new WitnessedRegion(5, 1, key);
     it.putStoreOn(it.others().subList(0, 3));
     SimLinks.Cut cut = it.mute(it.others().subList(3, 4));
     List<Answer> answers = it.append(2);
@@ -296,7 +184,7 @@ final class WitnessedCommitTest {
 
   @Test
   void aCommitUsuallyTellsOneWitness() {
-    Region it = new Region(9);
+    WitnessedRegion it = new WitnessedRegion(9);
     List<String> messages = new ArrayList<>();
     it.world.traceTo(messages::add);
     for (int i = 0; i < 100; i++) {
@@ -308,7 +196,7 @@ final class WitnessedCommitTest {
 
   @Test
   void afterAColdStartAHostAsksForItsShardsTogether() {
-    Region it = new Region(5);
+    WitnessedRegion it = new WitnessedRegion(5);
     List<String> messages = new ArrayList<>();
     it.world.traceTo(messages::add);
 
@@ -320,7 +208,7 @@ final class WitnessedCommitTest {
 
   @Test
   void aCommitWaitsForNoWitnessThatHasBeenDropped() {
-    Region it = new Region(5);
+    WitnessedRegion it = new WitnessedRegion(5);
     it.putStoreOn(it.others().subList(0, 3));
     it.others().getLast().losePower();
 
@@ -329,7 +217,7 @@ final class WitnessedCommitTest {
 
   @Test
   void aCommitWaitsForNobodyIfTheWitnessesAreItsReplicas() {
-    Region it = new Region(3);
+    WitnessedRegion it = new WitnessedRegion(3);
     it.only.store().putOnEveryNode();
     it.mute(it.others());
     List<Answer> answers = it.append(2);
@@ -340,7 +228,7 @@ final class WitnessedCommitTest {
 
   @Test
   void aReadWaitsUntilWhatTheLastOwnerStoredIsWitnessed() {
-    Region it = new Region(5);
+    WitnessedRegion it = new WitnessedRegion(5);
     SimNode first = it.host();
     it.mute(it.others());
     List<Answer> lost = it.append(2);
@@ -361,7 +249,7 @@ final class WitnessedCommitTest {
   /** A witness that was told only its marks as the commit left would take this for a loss. */
   @Test
   void aCommitThatNeverReachedTheStoreStopsNothing() {
-    Region it = new Region(5);
+    WitnessedRegion it = new WitnessedRegion(5);
     it.cutHostFromStore();
     var _ = it.append(2);
     it.world.runForMs(50);
