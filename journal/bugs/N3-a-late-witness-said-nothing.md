@@ -13,7 +13,7 @@
 
 **Fix**
 
-1. As the store answers, the host tells the witness (`StoredNotices`). The witness keeps the batch, to give it back if it is asked in time. If it is not, it remembers the mark, and the region stops when it answers.
+1. As the store answers, the host tells the witness (`OutcomeNotices`). The witness keeps the batch, to give it back if it is asked in time. If it is not, it remembers the mark, and the region stops when it answers.
 2. A witness keeps the last mark of each earlier run, up to eight, and shows them with every answer until the owner says that it has had one (`LatestCommitMarks`).
 3. A batch for which it has vouched, and whose outcome it never heard, is shown to the owner too. If the store lacks it after a cold start, the host logs its shard, and `tern status` says for an hour that updates may be lost.
 

@@ -71,7 +71,7 @@ final class StoredMarkRounds {
   private final WitnessSpeeds speeds = new WitnessSpeeds();
   private final SequencedMap<Long, Sent> unanswered = new LinkedHashMap<>();
   private final Map<Long, Ahead> ahead = new HashMap<>();
-  private final StoredNotices notices;
+  private final OutcomeNotices notices;
   private final List<Round> open = new ArrayList<>();
 
   /** Forgotten now and then, since the store does not say when a replica moves. */
@@ -87,9 +87,9 @@ final class StoredMarkRounds {
     this.store = store;
     this.exchange = exchange;
     this.held = held;
-    this.notices = new StoredNotices(loop, exchange);
+    this.notices = new OutcomeNotices(loop, exchange);
     this.apartAtNanos = loop.nanos();
-    this.aheadAtNanos = loop.nanos() - StoredNotices.BUSY_NANOS;
+    this.aheadAtNanos = loop.nanos() - OutcomeNotices.BUSY_NANOS;
     // An answer that was meant for an earlier run of this host must match no ticket.
     this.lastTicket = exchange.nextRun() >>> 24;
   }
@@ -133,7 +133,7 @@ final class StoredMarkRounds {
             stored.toBytes(),
             needs.write(new Output(32)).toBytes(),
             batches.toBytes());
-    boolean busy = loop.nanos() - aheadAtNanos < StoredNotices.BUSY_NANOS;
+    boolean busy = loop.nanos() - aheadAtNanos < OutcomeNotices.BUSY_NANOS;
     aheadAtNanos = loop.nanos();
     ahead.put(ticket, new Ahead(unanswered.lastEntry().getValue(), busy));
     return ticket;

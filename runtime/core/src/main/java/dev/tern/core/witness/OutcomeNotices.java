@@ -14,7 +14,7 @@ import java.util.Map;
  *
  * <p>A busy host's notices go with the next batches for that witness, so they add no frame.
  */
-final class StoredNotices {
+final class OutcomeNotices {
   /** A host whose commits leave more often is busy, and no notice waits longer. */
   static final long BUSY_NANOS = 10_000_000;
 
@@ -23,7 +23,7 @@ final class StoredNotices {
   private final Map<LocalWitness, List<Long>> waiting = new LinkedHashMap<>();
   private boolean flushScheduled;
 
-  StoredNotices(Loop loop, CommitMarkGossip exchange) {
+  OutcomeNotices(Loop loop, CommitMarkGossip exchange) {
     this.loop = loop;
     this.exchange = exchange;
   }
