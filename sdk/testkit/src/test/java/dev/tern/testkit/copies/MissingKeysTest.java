@@ -10,8 +10,10 @@ import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
 import dev.tern.core.call.CallDates;
 import dev.tern.core.call.CallMessage;
+import dev.tern.core.caller.CallerSettings;
 import dev.tern.core.cluster.DateLeaps;
 import dev.tern.core.shard.HostStats;
+import dev.tern.testkit.cluster.RegionShape;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.world.SimLinks;
@@ -44,17 +46,44 @@ final class MissingKeysTest {
     assertThat(ticks(ticker)).isOne();
   }
 
+  /** The near store is too slow to journal the repeat, so only the keys can end the doubt. */
   @Test
-  void afterALongPartitionTheCopyFetchesThemAll() {
-    TickerCluster ticker = new TickerCluster(1, 1);
+  void aViewThatHasTheRepeatMovesOnOnceTheyHaveCome() {
+    TickerCluster ticker = new TickerCluster(1, 3);
     SimLinks.Cut partition = part(ticker);
     Request first = ticker.tick(true);
+    confirmManyAbroad(ticker, first);
+    ticker.cutOff(ticker.near.store().process());
+    assertThat(send(ticker, ticker.client, first)).isInstanceOf(Answer.Tentative.class);
+    ticker.cluster.links().narrowTo(500);
+    ticker.cluster.links().remove(partition);
+
+    List<Long> shown = new ArrayList<>();
+    for (int i = 0; i < 100; i++) {
+      shown.add(ticks(ticker));
+      ticker.world.runForMs(100);
+    }
+
+    long all = MORE_THAN_A_PUSH_TAKES;
+    assertThat(shown).isSorted().containsOnly(1L, all);
+  }
+
+  private static void confirmManyAbroad(TickerCluster ticker, Request first) {
+    ticker.world.runForMs(3000);
     send(ticker, ticker.farClient, first);
     for (int i = 1; i < MORE_THAN_A_PUSH_TAKES; i++) {
       ticker.farClient.caller().callOnce(ticker.tick(true), false, _ -> {});
       ticker.world.runForMs(i % 200 == 0 ? 10 : 0);
     }
     ticker.world.runForMs(4000);
+  }
+
+  @Test
+  void afterALongPartitionTheCopyFetchesThemAll() {
+    TickerCluster ticker = new TickerCluster(1, 1);
+    SimLinks.Cut partition = part(ticker);
+    Request first = ticker.tick(true);
+    confirmManyAbroad(ticker, first);
     ticker.cluster.links().remove(partition);
     ticker.world.runForMs(5000);
     assertThat(ticker.cluster.count(HostStats.Event.KEY_GAP)).isPositive();
@@ -64,6 +93,31 @@ final class MissingKeysTest {
     assertThat(send(ticker, ticker.client, ticker.tick(true))).isInstanceOf(Answer.Tentative.class);
 
     assertThat(ticks(ticker)).isEqualTo(MORE_THAN_A_PUSH_TAKES + 1);
+  }
+
+  @Test
+  void aKeyThatHadNoRoomIsRefusedInACutAndOtherwiseFetched() {
+    TickerCluster ticker = new TickerCluster(1, 1);
+    SimClient small =
+        ticker
+            .cluster
+            .start(new RegionShape("small", 1, 1, 1, 1 << 19))
+            .connect(CallerSettings.defaults());
+    ticker.world.runForMs(15_000);
+    send(ticker, small, TickerRef.Requests.ticks(KEY));
+    Request first = ticker.tick(true);
+    send(ticker, ticker.farClient, first);
+    ticker.storeKeys(3000);
+    SimLinks.Cut partition = part(ticker);
+
+    assertThat(send(ticker, small, first)).isInstanceOf(Answer.Refused.class);
+    assertThat(send(ticker, small, ticker.tick(true))).isInstanceOf(Answer.Tentative.class);
+
+    ticker.cluster.links().remove(partition);
+    ticker.world.runForMs(5000);
+    assertThat(send(ticker, small, first)).matches(MissingKeysTest::notRun);
+    assertThat(TickerCluster.valueOf(send(ticker, small, TickerRef.Requests.ticks(KEY))))
+        .isEqualTo(3002);
   }
 
   /** The neighbours pass the state on, and its keys die with the host. */

@@ -59,15 +59,19 @@ final class RepeatsInViewsTest {
     final SimCluster cluster;
     final List<Site> sites = new ArrayList<>();
     final List<Pin> pins = new ArrayList<>();
+
+    /** A caller swallows what its listener throws, so views are judged after each step. */
+    final List<Runnable> judgements = new ArrayList<>();
+
     SimLinks.@Nullable Cut cut;
 
     Run(long seed) {
       random = new Random(new Random(seed).nextLong());
       world = new World(seed);
       cluster = new SimCluster(world, new Catalog(List.of(CorkboardType.INSTANCE)), Wiring.DIRECT);
-      int pageBytes = random.nextBoolean() ? 16 : 32 << 10;
+      int pageBytes = seed / 2 % 2 == 0 ? 16 : 32 << 10;
       cluster.useThresholds(new HostThresholds(4 << 20, pageBytes, 60 << 10, 1, 128 << 10));
-      long memoryBytes = random.nextBoolean() ? 1 << 19 : 1 << 30;
+      long memoryBytes = seed % 2 == 0 ? 1 << 17 : 1 << 30;
       for (int i = 0; i < 3; i++) {
         RegionShape shape = new RegionShape("r" + i, 1, 1, 1, memoryBytes);
         sites.add(
@@ -102,6 +106,8 @@ final class RepeatsInViewsTest {
         sites.stream().filter(it -> it.equals(site) || random.nextInt(8) == 0).forEach(this::read);
         world.runForMs(1 + random.nextInt(10 << i));
       }
+      judgements.forEach(Runnable::run);
+      judgements.clear();
     }
 
     void assertNewKeysAreServedInAPartition() {
@@ -149,7 +155,10 @@ final class RepeatsInViewsTest {
       Set<String> owed = Set.copyOf(site.answered());
       site.client()
           .caller()
-          .callOnce(CorkboardRef.Requests.text(BOARD), false, view -> judge(view, owed));
+          .callOnce(
+              CorkboardRef.Requests.text(BOARD),
+              false,
+              view -> judgements.add(() -> judge(view, owed)));
     }
 
     private static void judge(Answer view, Set<String> owed) {
