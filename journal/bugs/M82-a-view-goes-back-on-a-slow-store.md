@@ -36,4 +36,4 @@ After the power cut it holds the same bytes in both. Promise 5 has it serve its 
 
 **Two suspicions,** both true by reading. A stand-in shows a state before its neighbours have answered, if a call is short of time. They are sent it in the same turn, so only silent ones miss it.
 To wait regardless was tried: tentative updates then timed out in two cases of `UnjournaledKeyTest`, against promise 5.
-And beyond about 45,000 actors on a loop, the neighbours forget the oldest. The host could stop showing news instead. But then each long stall of a busy store would break promise 4, where now it takes a stall, a dead host and a cut together to take a view back. So both are part of the stated limit.
+And beyond about 45,000 actors on a loop, the neighbours forget the oldest. The host could stop showing news instead. But then each long stall of a busy store would break promise 4, where now it takes a stall, a dead host and a cut together to take a view back. [N9](N9-a-confirmed-view-goes-back.md) has what is left of both.

@@ -76,7 +76,10 @@ final class UnjournaledKeyWait {
       held.removeIf(CallAttempt::answered);
       shard.schedule(LOOK_AGAIN_MS, this::ask);
     } else {
-      shard.host().unjournaledKeys().collect(shard.number(), () -> shard.run(this::release));
+      shard
+          .host()
+          .unjournaledKeys()
+          .collect(shard.number(), () -> !shard.closed(), () -> shard.run(this::release));
     }
   }
 

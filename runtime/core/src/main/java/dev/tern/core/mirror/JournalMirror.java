@@ -106,7 +106,7 @@ public final class JournalMirror {
     this.cluster = cluster;
     this.forOthers = new HeldTails(loop, budgets.neighboursTails(), _ -> false);
     this.own = new HeldTails(loop, budgets.ownTails(), ownedThroughout::get);
-    this.shown = new ShownStates(budgets.shownStates());
+    this.shown = new ShownStates(budgets.shownStates(), budgets.memoryBytes());
     this.holders = new TailHolders(loop, cluster);
     this.fetches = new TailFetches(loop, network, holders);
     this.releases = new TailReleases(loop, this::owns, this::release);

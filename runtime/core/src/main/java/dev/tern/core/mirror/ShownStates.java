@@ -14,8 +14,13 @@ import org.jspecify.annotations.Nullable;
 /** Of each actor, the latest {@link ShownState} that a host knows of, until it is saved. */
 final class ShownStates {
 
-  /** Beyond this, not counting states, a shard's newest takes the place of its oldest. */
-  private static final long MOST_BYTES = 8 << 20;
+  private static final long LEAST_ROOM_BYTES = 8 << 20;
+
+  /**
+   * A copy that shows such a state stays awake until it is saved, and weighs over ten entries. So
+   * this part of a host's memory has room for all that it and two like it can keep awake.
+   */
+  private static final int MEMORY_PARTS = 16;
 
   private static final int ENTRY_BYTES = 160;
 
@@ -27,7 +32,11 @@ final class ShownStates {
   /** Beyond this, only the versions of the oldest are kept. */
   private final ByteBudget states;
 
-  ShownStates(ByteBudget states) {
+  /** Beyond this, not counting states, a shard's newest takes the place of its oldest. */
+  private final long mostBytes;
+
+  ShownStates(ByteBudget states, long hostMemoryBytes) {
+    this.mostBytes = Math.max(LEAST_ROOM_BYTES, hostMemoryBytes / MEMORY_PARTS);
     this.states = states;
   }
 
@@ -58,7 +67,7 @@ final class ShownStates {
     if (shown.stateBytes() > 0) {
       withState.add(shown.actor());
     }
-    if (bytes > MOST_BYTES && ofShard.size() > 1) {
+    if (bytes > mostBytes && ofShard.size() > 1) {
       saved(ofShard.firstEntry().getValue());
     }
     while (states.exceeded()) {

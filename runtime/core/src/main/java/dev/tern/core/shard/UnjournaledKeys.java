@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -44,17 +45,86 @@ public final class UnjournaledKeys {
 
   private static final long TIDY_EVERY_MS = 60_000;
 
+  private static final long ASKS_EVERY_MS = 1000;
+
   /** A host that has not answered by then may be dead, and promise 5 does not wait for it. */
   private static final long ANSWERS_WITHIN_MS = 250;
 
-  private static final class Question {
-    final Runnable then;
-    int unanswered;
+  /** One abroad that is being heard from may only be far away. */
+  private static final long ANSWERS_FROM_ABROAD_WITHIN_MS = 750;
 
-    Question(Runnable then) {
+  /** One shard's search for notes. It goes on for as long as a keeper has yet to answer. */
+  private final class Search {
+    final int shard;
+    final BooleanSupplier wanted;
+    final long beganMs = loop.millis();
+
+    /** By host of this region, or by id of another region, the ticket under which it is asked. */
+    final Map<Object, Long> tickets = new HashMap<>();
+
+    @Nullable Runnable then;
+
+    Search(int shard, BooleanSupplier wanted, Runnable then) {
+      this.shard = shard;
+      this.wanted = wanted;
       this.then = then;
     }
+
+    void ask() {
+      long ageMs = loop.millis() - beganMs;
+      List<Integer> abroad = regionsAbroad().filter(this::unanswered).toList();
+      List<Address> local = hosts().stream().filter(this::unanswered).toList();
+      if (!wanted.getAsBoolean() || ageMs > KEPT_MS || (abroad.isEmpty() && local.isEmpty())) {
+        tickets.values().forEach(questions::remove);
+        release();
+        return;
+      }
+      abroad.forEach(region -> ask(region, ownerInReach(region, shard)));
+      local.forEach(host -> ask(host, network.peer(host)));
+      loop.scheduleMs(then == null ? ASKS_EVERY_MS : ANSWERS_WITHIN_MS, this::askAgain);
+    }
+
+    private void ask(Object keeper, @Nullable Peer at) {
+      long ticket = tickets.computeIfAbsent(keeper, _ -> ++lastTicket);
+      boolean sent = at != null && at.send(new KeyMessage.Ask(shard, ticket));
+      questions.put(ticket, new Question(this, sent));
+    }
+
+    private void askAgain() {
+      releaseIfDue();
+      ask();
+    }
+
+    void releaseIfDue() {
+      long ageMs = loop.millis() - beganMs;
+      if (tickets.keySet().stream().noneMatch(it -> worthWaiting(it, ageMs))) {
+        release();
+      }
+    }
+
+    private boolean worthWaiting(Object keeper, long ageMs) {
+      if (!(questions.get(tickets.get(keeper)) instanceof Question open && open.sent())) {
+        return false;
+      }
+      return ageMs < ANSWERS_WITHIN_MS
+          || (keeper instanceof Integer region
+              && ageMs < ANSWERS_FROM_ABROAD_WITHIN_MS
+              && ownerInReach(region, shard) != null);
+    }
+
+    private boolean unanswered(Object keeper) {
+      return !tickets.containsKey(keeper) || questions.containsKey(tickets.get(keeper));
+    }
+
+    private void release() {
+      if (then instanceof Runnable waiting) {
+        then = null;
+        loop.execute(waiting);
+      }
+    }
   }
+
+  private record Question(Search of, boolean sent) {}
 
   private final Loop loop;
   private final Network network;
@@ -132,7 +202,10 @@ public final class UnjournaledKeys {
         network.peer(host).send(message);
       }
     }
-    ownersAbroad(shard).forEach(owner -> owner.send(message));
+    regionsAbroad()
+        .map(region -> ownerInReach(region, shard))
+        .filter(Objects::nonNull)
+        .forEach(owner -> owner.send(message));
   }
 
   /** Whether this host, or one that it has {@linkplain #collect asked}, has a note of the key. */
@@ -143,17 +216,12 @@ public final class UnjournaledKeys {
         && loop.millis() < ofShard.getOrDefault(hashOf(update), Long.MIN_VALUE);
   }
 
-  /** Fetches the notes for a shard, and runs {@code then} in a later turn. */
-  public void collect(int shard, Runnable then) {
-    long ticket = ++lastTicket;
-    Question question = new Question(then);
-    questions.put(ticket, question);
-    List<Peer> keepers = new ArrayList<>(ownersAbroad(shard));
-    hosts().forEach(host -> keepers.add(network.peer(host)));
-    for (Peer keeper : keepers) {
-      question.unanswered += keeper.send(new KeyMessage.Ask(shard, ticket)) ? 1 : 0;
-    }
-    loop.scheduleMs(ANSWERS_WITHIN_MS, () -> end(ticket));
+  /**
+   * Fetches the notes for a shard, and runs {@code then} in a later turn. A keeper that is silent
+   * by then is asked again for as long as they are {@code wanted}.
+   */
+  public void collect(int shard, BooleanSupplier wanted, Runnable then) {
+    new Search(shard, wanted, then).ask();
   }
 
   private void receive(Peer from, Input message) {
@@ -164,16 +232,10 @@ public final class UnjournaledKeys {
           from.send(new KeyMessage.Kept(it.shard(), it.ticket(), notesOf(it.shard())));
       case KeyMessage.Kept it -> {
         it.notes().forEach(note -> keep(it.shard(), note));
-        if (questions.get(it.ticket()) instanceof Question open && --open.unanswered == 0) {
-          end(it.ticket());
+        if (questions.remove(it.ticket()) instanceof Question answered) {
+          answered.of().releaseIfDue();
         }
       }
-    }
-  }
-
-  private void end(long ticket) {
-    if (questions.remove(ticket) instanceof Question ended) {
-      ended.then.run();
     }
   }
 
@@ -215,13 +277,16 @@ public final class UnjournaledKeys {
     }
   }
 
-  private List<Peer> ownersAbroad(int shard) {
+  private Stream<Integer> regionsAbroad() {
     return cluster.topology().regions().stream()
         .filter(it -> it.id() != cluster.region() && !it.standing().gone())
-        .filter(it -> cluster.silenceMs(it.id(), shard) < Cluster.OUTAGE_MS)
-        .map(it -> cluster.owner(it.id(), shard))
-        .filter(Objects::nonNull)
-        .toList();
+        .map(it -> it.id());
+  }
+
+  private @Nullable Peer ownerInReach(int region, int shard) {
+    return cluster.silenceMs(region, shard) < Cluster.OUTAGE_MS
+        ? cluster.owner(region, shard)
+        : null;
   }
 
   private List<Address> hosts() {

@@ -122,6 +122,19 @@ final class ViewFloorTest {
   }
 
   @Test
+  @ExpectedToFail("N9")
+  void afterAPowerCutTheViewWaitsForASequencerThatIsLate() {
+    TickerCluster ticker = new TickerCluster(1, 3);
+    SimLinks.Cut stall = showUnsaved(ticker, KEY);
+    ticker.cutOff(ticker.farClient.region().store().process());
+    ticker.near.nodes().forEach(SimNode::crash);
+    ticker.near.nodes().forEach(SimNode::start);
+    ticker.cluster.links().remove(stall);
+
+    assertThat(headlinesShownFor(ticker, KEY, 15_000)).doesNotContain(1L);
+  }
+
+  @Test
   @ExpectedToFail("M2101")
   void statesForWhichThereWasNoRoomAreServedInAPartition() {
     TickerCluster ticker = new TickerCluster(1, 1);
