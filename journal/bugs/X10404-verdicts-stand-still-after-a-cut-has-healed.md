@@ -14,4 +14,4 @@ Results are kept, so `CatchUpReader` can prune little. It takes a build with a `
 **Left to try** No fix was tried. While the gate is shut, the home could slow its own updates of the hot actor, so that the log grows less.
 In both runs a fill began 3 s after the heal, though none should for 30 s. That was not traced: see `stranded` in `StandbyKeeper.keepReady`.
 
-**Test** `./tern bugs X10404` is expected to fail. It has three regions and thin links. The simulator does not bound the rate of shipping, so no case in virtual time shows it.
+**Test** `./tern bugs X10404` is expected to fail. It has three regions and thin links. A verdict took 102 s after the heal, and 0.7 s with no standbys. The simulator does not bound the rate of shipping, so no case in virtual time shows it.

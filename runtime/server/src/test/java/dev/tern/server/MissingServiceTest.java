@@ -22,7 +22,7 @@ final class MissingServiceTest {
       import dev.tern.api.*;
       @Actor(Instances.SINGLE) public class Hero {
         public interface Rules {}
-        %s
+        CONSTRUCTOR
         @Update public void earn() {}
       }
       """;
@@ -47,7 +47,8 @@ final class MissingServiceTest {
   }
 
   private static void compile(Path folder, String constructor) throws IOException {
-    Path source = Files.writeString(folder.resolve("Hero.java"), HERO.formatted(constructor));
+    Path source =
+        Files.writeString(folder.resolve("Hero.java"), HERO.replace("CONSTRUCTOR", constructor));
     String[] arguments = {"-proc:full", "-d", folder.toString(), source.toString()};
     assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, arguments)).isZero();
   }

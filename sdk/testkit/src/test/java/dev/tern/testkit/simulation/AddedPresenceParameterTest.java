@@ -18,8 +18,8 @@ final class AddedPresenceParameterTest {
       int present;
       @Query @Presence(joined = "arrive", left = "depart")
       void attend(String player, Optional<String> device) {}
-      @Internal @Update void arrive(String player, %1$s Optional<String> device) { present++; }
-      @Internal @Update void depart(String player, %1$s Optional<String> device) { present--; }
+      @Internal @Update void arrive(String player, MARK Optional<String> device) { present++; }
+      @Internal @Update void depart(String player, MARK Optional<String> device) { present--; }
       @Query int present() { return present; }
       """;
 
@@ -35,7 +35,7 @@ final class AddedPresenceParameterTest {
   }
 
   private static Object presentAfterAWatch(String mark) {
-    ActorType<?> room = CompiledActors.type("Room", Instances.SINGLE, ROOM.formatted(mark));
+    ActorType<?> room = CompiledActors.type("Room", Instances.SINGLE, ROOM.replace("MARK", mark));
     Scenario scenario = new Scenario(Wiring.DIRECT);
     scenario.deploy(new Catalog(List.of(room)));
     Output withNoDevice = CompiledActors.texts("ana").writeBoolean(false);
