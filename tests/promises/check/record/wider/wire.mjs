@@ -4,7 +4,7 @@ import tls from "node:tls";
 
 const TERNS_PORT_ABOVE_HTTP = 50;
 /** The newest and the oldest that this speaks. */
-export const VERSIONS = [8, 8];
+export const VERSIONS = [9, 9];
 
 const CRC_TABLE = Int32Array.from({ length: 256 }, (_, n) => {
   for (let bit = 0; bit < 8; bit++) n = n & 1 ? 0x82f63b78 ^ (n >>> 1) : n >>> 1;
@@ -34,7 +34,7 @@ function frame(message) {
 export const track = (key, client, last, except = []) =>
   frame(join([3, 0], board(key), long(client), [0], varying(last), varying(except.length), except.flatMap(varying), [0], varying(2n ** 63n - 1n)));
 
-export const watch = (key, args) => frame(join([20], long(1), board(key), nameHash("mark"), [0], sized(args), [0, 0, 0, 0, 0], long(0)));
+export const watch = (key, args) => frame(join([20], long(1), board(key), nameHash("mark"), [0], sized(args), [0, 0, 0, 0, 0], long(0), int(0)));
 
 /** Connects to the node's first loop. With `recordBytes`, no TLS record holds more than that. */
 export function openWire(node, token, recordBytes) {
