@@ -12,4 +12,4 @@
 
 **Cost** None.
 
-**Test** `BegunTasksTest`, whose couriers and helpers may be cleared before and during their errands.
+**Test** `BegunTasksTest`, whose ferrymen and helpers may be cleared before and during their errands.

@@ -10,10 +10,10 @@ import dev.tern.core.host.Host;
 import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.economy.CoinJarRef;
 import dev.tern.testkit.economy.CoinJarType;
-import dev.tern.testkit.economy.Courier.Errand;
-import dev.tern.testkit.economy.Courier.Route;
-import dev.tern.testkit.economy.CourierRef;
-import dev.tern.testkit.economy.CourierType;
+import dev.tern.testkit.economy.Ferryman.Errand;
+import dev.tern.testkit.economy.Ferryman.Route;
+import dev.tern.testkit.economy.FerrymanRef;
+import dev.tern.testkit.economy.FerrymanType;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,15 +26,15 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * A task that has begun ends only by its outcome, or by name. Each seed draws errands that sleep
- * with a coin in hand, and what befalls their couriers and their regions meanwhile.
+ * with a coin in hand, and what befalls their ferrymans and their regions meanwhile.
  */
 final class BegunTasksTest {
   private static final int LONGEST_SLEEP_S = 90;
   private static final Pattern NAMED_BY_ERASURE = Pattern.compile("'tern tasks drop (\\w{16})'");
 
-  /** One errand, with a courier and jars of its own. */
+  /** One errand, with a ferryman and jars of its own. */
   private static final class Job {
-    final String courier;
+    final String ferryman;
     final Errand errand;
     long askedMs;
     long asleepMs;
@@ -43,13 +43,13 @@ final class BegunTasksTest {
     boolean isErased;
     boolean isDropped;
 
-    Job(String courier, Errand errand) {
-      this.courier = courier;
+    Job(String ferryman, Errand errand) {
+      this.ferryman = ferryman;
       this.errand = errand;
     }
 
     Request request() {
-      return CourierRef.Requests.carry(courier, errand).withIdempotencyKey("once");
+      return FerrymanRef.Requests.carry(ferryman, errand).withIdempotencyKey("once");
     }
 
     /** A pause of work is up to half shorter than its policy says. */
@@ -59,7 +59,7 @@ final class BegunTasksTest {
 
     @Override
     public String toString() {
-      return courier + " on " + errand;
+      return ferryman + " on " + errand;
     }
   }
 
@@ -97,19 +97,19 @@ final class BegunTasksTest {
   @Test
   void aSeriesOfTasksThatFailLeavesOneDeadLetterAndOtherLettersOneEach() {
     start(1);
-    drill.call("west", CourierRef.Requests.stumbleEvery("ana", 10));
+    drill.call("west", FerrymanRef.Requests.stumbleEvery("ana", 10));
     drill.world.runForMs(60_000);
     assertThat(deadLetters()).isOne();
 
-    drill.call("west", CourierRef.Requests.stumbleOnce("ana", 0));
-    drill.call("west", CourierRef.Requests.stumbleOnce("ana", 1));
+    drill.call("west", FerrymanRef.Requests.stumbleOnce("ana", 0));
+    drill.call("west", FerrymanRef.Requests.stumbleOnce("ana", 1));
     drill.world.runForMs(20_000);
     assertThat(deadLetters()).isEqualTo(3);
   }
 
   private void start(long seed) {
     drill = new Drill(seed, "tern", 0, "west", "south");
-    drill.deploy(CoinJarType.INSTANCE, CourierType.INSTANCE);
+    drill.deploy(CoinJarType.INSTANCE, FerrymanType.INSTANCE);
   }
 
   private void beginJobs() {
@@ -120,10 +120,10 @@ final class BegunTasksTest {
       Job job = new Job("c" + n, new Errand(route, "from" + n, "to" + n, "helper" + n, sleepS));
       confirm(CoinJarRef.Requests.note(job.errand.from(), 0));
       confirm(CoinJarRef.Requests.note(job.errand.to(), 0));
-      for (String courier : List.of(job.courier, job.errand.helper())) {
-        confirm(CourierRef.Requests.greet(courier));
+      for (String ferryman : List.of(job.ferryman, job.errand.helper())) {
+        confirm(FerrymanRef.Requests.greet(ferryman));
         if (drill.world.chance(0.3)) {
-          confirm(CourierRef.Requests.close(courier, false));
+          confirm(FerrymanRef.Requests.close(ferryman, false));
         }
       }
       job.askedMs = drill.world.millis();
@@ -137,9 +137,9 @@ final class BegunTasksTest {
   private void befall(Job job) {
     switch (draw(0, 7)) {
       case 0 -> close(job, drill.world.chance(0.5));
-      case 1 -> drill.call(anyRegion(), CourierRef.Requests.close(job.errand.helper(), false));
+      case 1 -> drill.call(anyRegion(), FerrymanRef.Requests.close(job.errand.helper(), false));
       case 2 -> erase(job, drill.world.chance(0.3));
-      case 3 -> drill.call(anyRegion(), CourierRef.Requests.greet(job.courier).withMoveHere());
+      case 3 -> drill.call(anyRegion(), FerrymanRef.Requests.greet(job.ferryman).withMoveHere());
       case 4 -> {
         SimNode node = pick(drill.cluster.nodes());
         node.crash();
@@ -158,12 +158,12 @@ final class BegunTasksTest {
   }
 
   private void close(Job job, boolean forGood) {
-    drill.call(anyRegion(), CourierRef.Requests.close(job.courier, forGood));
+    drill.call(anyRegion(), FerrymanRef.Requests.close(job.ferryman, forGood));
     job.isClosed |= forGood;
   }
 
   private void erase(Job job, boolean andDrop) {
-    var step = ErasureStep.take(drill.reader(), CourierType.INSTANCE, job.courier);
+    var step = ErasureStep.take(drill.reader(), FerrymanType.INSTANCE, job.ferryman);
     assertThat(drill.world.runUntil(step::isDone, 10_000)).isTrue();
     job.isErased = true;
     if (step.isCompletedExceptionally() || job.isDropped) {
@@ -212,7 +212,7 @@ final class BegunTasksTest {
     List<String> listed =
         drill.cluster.nodes().stream().flatMap(it -> it.deadLetterSenders().stream()).toList();
     for (Job job : jobs) {
-      if (quarters == 5 || !listed.contains("Courier/" + job.courier)) {
+      if (quarters == 5 || !listed.contains("Ferryman/" + job.ferryman)) {
         assertWhole(job);
       }
     }
@@ -257,12 +257,12 @@ final class BegunTasksTest {
   private boolean isListed(Job job) {
     return drill.cluster.nodes().stream()
         .flatMap(it -> it.stuckTasks().stream())
-        .anyMatch(it -> List.of(job.courier, job.errand.helper()).contains(it.actor().key()));
+        .anyMatch(it -> List.of(job.ferryman, job.errand.helper()).contains(it.actor().key()));
   }
 
   private boolean isNamed(Job job) {
     List<String> keys =
-        List.of(job.courier, job.errand.helper(), job.errand.from(), job.errand.to());
+        List.of(job.ferryman, job.errand.helper(), job.errand.from(), job.errand.to());
     return isDroppedByRestore(job)
         || drill.restoreProgress.stream()
             .filter(it -> it.contains("half undone"))
@@ -272,7 +272,7 @@ final class BegunTasksTest {
   private boolean isDroppedByRestore(Job job) {
     return job.isErased
         && drill.restoreProgress.stream()
-            .anyMatch(it -> it.startsWith("The task that '" + job.courier + "' began"));
+            .anyMatch(it -> it.startsWith("The task that '" + job.ferryman + "' began"));
   }
 
   private void runUntilAllAreDue() {
@@ -284,7 +284,7 @@ final class BegunTasksTest {
   private void assertWhole(Job job) {
     int taken = job.isDropped && job.errand.route() == Route.TRADE ? 0 : -1;
     assertThat(List.of(coinsIn(job.errand.from()), coinsIn(job.errand.to())))
-        .as("%s, whose courier is %s", job, job.isErased || job.isClosed ? "gone" : "there")
+        .as("%s, whose ferryman is %s", job, job.isErased || job.isClosed ? "gone" : "there")
         .containsExactly(taken, job.isDropped ? 0 : 1);
   }
 

@@ -1,7 +1,7 @@
 package dev.tern.recovery;
 
-import static dev.tern.testkit.trades.Till.BANK;
-import static dev.tern.testkit.trades.Till.BROKER;
+import static dev.tern.testkit.trades.Cashbox.BANK;
+import static dev.tern.testkit.trades.Cashbox.BROKER;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,12 +12,12 @@ import dev.tern.core.ActorId;
 import dev.tern.core.data.Erasure;
 import dev.tern.core.effects.DeadLetterOrder;
 import dev.tern.core.shard.StoreKeys;
-import dev.tern.testkit.trades.SharedTillRef;
-import dev.tern.testkit.trades.SharedTillType;
-import dev.tern.testkit.trades.Till;
-import dev.tern.testkit.trades.Till.Way;
-import dev.tern.testkit.trades.TillRef;
-import dev.tern.testkit.trades.TillType;
+import dev.tern.testkit.trades.Cashbox;
+import dev.tern.testkit.trades.Cashbox.Way;
+import dev.tern.testkit.trades.CashboxRef;
+import dev.tern.testkit.trades.CashboxType;
+import dev.tern.testkit.trades.SharedCashboxRef;
+import dev.tern.testkit.trades.SharedCashboxType;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -40,8 +40,8 @@ final class ErasedBrokerTest {
   private static final List<String> GIVERS = List.of("ana", "bo", "cy", "di");
   private static final List<ActorId> BROKERS =
       List.of(
-          ActorId.of(TillType.INSTANCE.id(), BROKER),
-          ActorId.of(SharedTillType.INSTANCE.id(), BROKER));
+          ActorId.of(CashboxType.INSTANCE.id(), BROKER),
+          ActorId.of(SharedCashboxType.INSTANCE.id(), BROKER));
   private static final long OWED_COIN = 0;
 
   /** The coins whose giving was confirmed before the backup. */
@@ -60,11 +60,11 @@ final class ErasedBrokerTest {
     boolean whole = seed % 3 != 0;
     BackupFolder backup = backUpAmidCoins(seed);
     Drill next = new Drill(seed, "tern-2", 3, whole ? REGIONS : new String[] {"west"});
-    next.deploy(TillType.INSTANCE, SharedTillType.INSTANCE);
+    next.deploy(CashboxType.INSTANCE, SharedCashboxType.INSTANCE);
     next.acceptsLoss = !whole;
 
     assertThat(next.heedingLists().restore("west", backup).wholeCut()).isEqualTo(whole);
-    assertThat(rowsOfBrokers(next)).isNotEmpty().noneMatch(it -> it.contains(Till.SECRET));
+    assertThat(rowsOfBrokers(next)).isNotEmpty().noneMatch(it -> it.contains(Cashbox.SECRET));
     next.world.runForMs(120_000);
     confirm(next, "west", retryDeadLetters());
     next.world.runForMs(5000);
@@ -78,19 +78,19 @@ final class ErasedBrokerTest {
         .hasSizeLessThanOrEqualTo(named(next))
         .doesNotContainAnyElementsOf(
             whole ? Set.of(Way.LETTER, Way.TASK, Way.TASK_TO_SHARED) : Set.of(Way.LETTER));
-    assertThat(rowsOfBrokers(next)).noneMatch(it -> it.contains(Till.SECRET));
+    assertThat(rowsOfBrokers(next)).noneMatch(it -> it.contains(Cashbox.SECRET));
   }
 
   private BackupFolder backUpAmidCoins(long seed) {
     Random random = new Random(seed);
     Drill drill = new Drill(seed, "tern", 0, REGIONS);
-    drill.deploy(TillType.INSTANCE, SharedTillType.INSTANCE);
-    confirm(drill, "south", TillRef.Requests.setFaulty(BANK, true));
-    confirm(drill, "east", TillRef.Requests.owe(BROKER, OWED_COIN));
-    drill.call("east", SharedTillRef.Requests.pass(BROKER, -1));
+    drill.deploy(CashboxType.INSTANCE, SharedCashboxType.INSTANCE);
+    confirm(drill, "south", CashboxRef.Requests.setFaulty(BANK, true));
+    confirm(drill, "east", CashboxRef.Requests.owe(BROKER, OWED_COIN));
+    drill.call("east", SharedCashboxRef.Requests.pass(BROKER, -1));
     drill.world.runForMs(3000);
-    confirm(drill, "south", TillRef.Requests.setFaulty(BANK, false));
-    confirm(drill, "east", TillRef.Requests.passAndTell(BROKER, -2).withIdempotencyKey("once"));
+    confirm(drill, "south", CashboxRef.Requests.setFaulty(BANK, false));
+    confirm(drill, "east", CashboxRef.Requests.passAndTell(BROKER, -2).withIdempotencyKey("once"));
 
     int coins = 60 + random.nextInt(60);
     int cutAt = coins - 1 - random.nextInt(10);
@@ -100,7 +100,7 @@ final class ErasedBrokerTest {
       if (coin == cutAt) {
         drill.silence("east", "west", "south");
       } else if (coin == moveAt && random.nextInt(3) == 0) {
-        Request move = TillRef.Requests.note(BROKER, "").withMoveHere();
+        Request move = CashboxRef.Requests.note(BROKER, "").withMoveHere();
         drill.client("south").caller().call(move, _ -> {});
       }
       drill.world.runForMs(1 + random.nextInt(30));
@@ -118,8 +118,8 @@ final class ErasedBrokerTest {
     Way way = byDetour ? Way.LETTER : Way.values()[random.nextInt(Way.values().length)];
     Request request =
         byDetour
-            ? TillRef.Requests.passByDetour(BROKER, coin)
-            : TillRef.Requests.give(GIVERS.get(random.nextInt(GIVERS.size())), coin, way);
+            ? CashboxRef.Requests.passByDetour(BROKER, coin)
+            : CashboxRef.Requests.give(GIVERS.get(random.nextInt(GIVERS.size())), coin, way);
     drill
         .client(byDetour ? "east" : "west")
         .caller()
@@ -134,7 +134,7 @@ final class ErasedBrokerTest {
 
   private static Request retryDeadLetters() {
     return new DeadLetterOrder(DeadLetterOrder.Action.RETRY, 0, Long.MAX_VALUE)
-        .toRequest(TillType.INSTANCE, BROKER);
+        .toRequest(CashboxType.INSTANCE, BROKER);
   }
 
   /** The tasks that are listed as stuck, and the trades that the restore has warned of. */
@@ -161,8 +161,8 @@ final class ErasedBrokerTest {
         .anyMatch(prefix -> Arrays.equals(prefix, Arrays.copyOf(key, prefix.length)));
   }
 
-  private static List<Long> coinsOf(Drill in, String till) {
-    return TillType.COINS.decode(confirm(in, "west", TillRef.Requests.coins(till)));
+  private static List<Long> coinsOf(Drill in, String cashbox) {
+    return CashboxType.COINS.decode(confirm(in, "west", CashboxRef.Requests.coins(cashbox)));
   }
 
   private static byte[] confirm(Drill in, String region, Request request) {

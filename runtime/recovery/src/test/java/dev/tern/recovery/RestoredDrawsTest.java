@@ -4,9 +4,9 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.api.spi.Answer;
-import dev.tern.testkit.trades.SharedTillRef;
-import dev.tern.testkit.trades.SharedTillType;
-import dev.tern.testkit.trades.TillType;
+import dev.tern.testkit.trades.CashboxType;
+import dev.tern.testkit.trades.SharedCashboxRef;
+import dev.tern.testkit.trades.SharedCashboxType;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -15,22 +15,23 @@ final class RestoredDrawsTest {
   @Test
   void anUpdateThatIsTentativeInAWholeBackupDrawsWhatItsCallerWasShown(@TempDir Path root) {
     Drill drill = new Drill(1, "tern", 0, "east", "west");
-    drill.deploy(TillType.INSTANCE, SharedTillType.INSTANCE);
-    drill.call("east", SharedTillRef.Requests.draw("hall"));
+    drill.deploy(CashboxType.INSTANCE, SharedCashboxType.INSTANCE);
+    drill.call("east", SharedCashboxRef.Requests.draw("hall"));
     drill.world.runForMs(2000);
-    drill.call("west", SharedTillRef.Requests.note("hall"));
+    drill.call("west", SharedCashboxRef.Requests.note("hall"));
     drill.silence("west", "east");
     var shown =
-        (Answer.Tentative) drill.call("west", SharedTillRef.Requests.draw("hall")).getFirst();
+        (Answer.Tentative) drill.call("west", SharedCashboxRef.Requests.draw("hall")).getFirst();
     drill.world.runForMs(2000);
 
     Drill next = new Drill(2, "tern-2", 2, "east", "west");
-    next.deploy(TillType.INSTANCE, SharedTillType.INSTANCE);
+    next.deploy(CashboxType.INSTANCE, SharedCashboxType.INSTANCE);
     next.restore("east", drill.backUpAtOnce(root.resolve("all")));
     next.world.runForMs(10_000);
 
-    var seen = (Answer.Confirmed) next.call("east", SharedTillRef.Requests.note("hall")).getFirst();
-    assertThat(SharedTillType.NOTE.decode(requireNonNull(seen.result())))
-        .isEqualTo(SharedTillType.DRAW.decode(requireNonNull(shown.result())));
+    var seen =
+        (Answer.Confirmed) next.call("east", SharedCashboxRef.Requests.note("hall")).getFirst();
+    assertThat(SharedCashboxType.NOTE.decode(requireNonNull(seen.result())))
+        .isEqualTo(SharedCashboxType.DRAW.decode(requireNonNull(shown.result())));
   }
 }

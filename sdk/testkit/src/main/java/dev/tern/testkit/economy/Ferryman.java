@@ -16,7 +16,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** Its tasks carry a coin from one {@link CoinJar} to another, and sleep on the way. */
 @Actor(Instances.SINGLE)
-public class Courier {
+public class Ferryman {
   /** How a coin gets there. */
   public enum Route {
     /** It takes the coin, sleeps and gives it. */
@@ -56,12 +56,12 @@ public class Courier {
   @Update
   public void stumbleEvery(UpdateContext context, int periodS) {
     context.repeat(
-        "stumble", Recurrence.every(Duration.ofSeconds(periodS)), CourierRef.self().stumble(0));
+        "stumble", Recurrence.every(Duration.ofSeconds(periodS)), FerrymanRef.self().stumble(0));
   }
 
   @Update
   public void stumbleOnce(UpdateContext context, int tag) {
-    context.send(CourierRef.self().stumble(tag));
+    context.send(FerrymanRef.self().stumble(tag));
   }
 
   @Task
@@ -84,7 +84,7 @@ public class Courier {
         .thenCompose(
             _ ->
                 switch (errand.route()) {
-                  case HELPER -> CourierRef.of(context, errand.helper()).deliver(errand);
+                  case HELPER -> FerrymanRef.of(context, errand.helper()).deliver(errand);
                   case AFTERWARDS -> deliverAfterwards(context, errand);
                   default -> deliver(context, errand);
                 });
@@ -101,7 +101,7 @@ public class Courier {
     Duration pause = Duration.ofSeconds(errand.sleepS());
     var _ =
         context
-            .blocking(Retry.attempts(2).pausing(pause, pause), Courier::knock)
+            .blocking(Retry.attempts(2).pausing(pause, pause), Ferryman::knock)
             .exceptionallyCompose(_ -> CoinJarRef.of(context, errand.to()).note(1));
     return completedFuture(null);
   }

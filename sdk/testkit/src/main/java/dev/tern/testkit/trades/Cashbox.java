@@ -14,7 +14,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** Gives coins to a broker, who passes them on to the bank. One that is rejected is taken back. */
 @Actor(Instances.SINGLE)
-public class Till {
+public class Cashbox {
   public static final String BROKER = "broker";
   public static final String BANK = "bank";
 
@@ -40,38 +40,40 @@ public class Till {
   public void give(UpdateContext context, long coin, Way way) {
     context.send(
         way == Way.LETTER
-            ? TillRef.to(BROKER).pass(coin).orElse(TillRef.self().keep(coin))
-            : TillRef.self().pay(coin, way));
+            ? CashboxRef.to(BROKER).pass(coin).orElse(CashboxRef.self().keep(coin))
+            : CashboxRef.self().pay(coin, way));
   }
 
   @Task
   public static CompletableFuture<Void> pay(TaskContext context, long coin, Way way) {
-    TillRef broker = TillRef.of(context, BROKER);
+    CashboxRef broker = CashboxRef.of(context, BROKER);
     CompletableFuture<Void> paid =
         switch (way) {
           case LETTER, TASK -> broker.pass(coin);
           case TASK_THAT_READS -> broker.passAndTell(coin).thenAccept(_ -> {});
           case NESTED_TASK -> broker.passInTask(coin);
-          case TASK_TO_SHARED -> SharedTillRef.of(context, BROKER).pass(coin);
+          case TASK_TO_SHARED -> SharedCashboxRef.of(context, BROKER).pass(coin);
           case TRADE_OF_BROKER ->
-              context.together(TillRef.to(BROKER).pass(coin), TillRef.to(context.key()).note(""));
+              context.together(
+                  CashboxRef.to(BROKER).pass(coin), CashboxRef.to(context.key()).note(""));
           case TRADE_OF_GIVER ->
-              context.together(TillRef.to(context.key()).note(""), TillRef.to(BROKER).pass(coin));
+              context.together(
+                  CashboxRef.to(context.key()).note(""), CashboxRef.to(BROKER).pass(coin));
         };
-    return paid.exceptionallyCompose(_ -> TillRef.of(context, context.key()).keep(coin));
+    return paid.exceptionallyCompose(_ -> CashboxRef.of(context, context.key()).keep(coin));
   }
 
   @Task
   public static CompletableFuture<Void> passInTask(TaskContext context, long coin) {
-    return TillRef.of(context, BROKER)
+    return CashboxRef.of(context, BROKER)
         .note("")
-        .thenCompose(_ -> TillRef.of(context, BANK).keep(coin));
+        .thenCompose(_ -> CashboxRef.of(context, BANK).keep(coin));
   }
 
   @Update
   public void pass(UpdateContext context, long coin) {
     note = SECRET;
-    context.send(TillRef.to(BANK).keep(coin).orElse(TillRef.self().note(SECRET)));
+    context.send(CashboxRef.to(BANK).keep(coin).orElse(CashboxRef.self().note(SECRET)));
   }
 
   @Update
@@ -83,13 +85,13 @@ public class Till {
   /** The letter has no fallback, so it is dead if the bank is faulty. */
   @Update
   public void owe(UpdateContext context, long coin) {
-    context.send(TillRef.to(BANK).keep(coin));
+    context.send(CashboxRef.to(BANK).keep(coin));
   }
 
   /** The coin goes to the bank as the fallback of a letter to itself. */
   @Update
   public void passByDetour(UpdateContext context, long coin) {
-    context.send(TillRef.self().decline(SECRET).orElse(TillRef.to(BANK).keep(coin)));
+    context.send(CashboxRef.self().decline(SECRET).orElse(CashboxRef.to(BANK).keep(coin)));
   }
 
   @Update

@@ -6,15 +6,15 @@ import dev.tern.api.Query;
 import dev.tern.api.Update;
 import dev.tern.api.UpdateContext;
 
-/** A {@link Till} that keeps no coins, and has a copy in each region. */
+/** A {@link Cashbox} that keeps no coins, and has a copy in each region. */
 @Actor(Instances.MULTI)
-public class SharedTill {
+public class SharedCashbox {
   private String note = "";
 
   @Update
   public void pass(UpdateContext context, long coin) {
-    note = Till.SECRET;
-    context.send(TillRef.to(Till.BANK).keep(coin));
+    note = Cashbox.SECRET;
+    context.send(CashboxRef.to(Cashbox.BANK).keep(coin));
   }
 
   @Update
