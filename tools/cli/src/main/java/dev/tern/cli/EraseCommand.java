@@ -1,10 +1,8 @@
 package dev.tern.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.tern.api.spi.Input;
 import dev.tern.cli.recovery.ErasuresOption;
 import dev.tern.core.ActorId;
-import dev.tern.core.data.ActorRow;
 import dev.tern.core.data.Erasure;
 import dev.tern.local.LocalClusterException;
 import dev.tern.recovery.BackupFolder;
@@ -79,6 +77,7 @@ final class EraseCommand implements Callable<Integer> {
   @Spec CommandSpec command;
 
   private final Set<Erasure> listed = new HashSet<>();
+  private final Map<String, ActorId> actors = new LinkedHashMap<>();
 
   @Override
   public Integer call() throws InterruptedException {
@@ -91,17 +90,13 @@ final class EraseCommand implements Callable<Integer> {
     var _ = tree("Nothing was erased.");
     try (StateRequests requests = new StateRequests(where, authority, Duration.ofMinutes(1))) {
       // All are looked up first, so that a slip in one name erases none.
-      Map<String, ActorId> actors = new LinkedHashMap<>();
       for (String target : targets) {
-        var found = requests.get(StateRequests.pathOfActor(target, command) + "&state=stored");
-        if (found.statusCode() != 200) {
+        if (!isStored(target, requests)) {
           throw new LocalClusterException("There is no actor " + target + ". Nothing was erased.");
         }
-        actors.put(target, ActorRow.read(new Input(found.body())).actor());
       }
       boolean done = erase(requests);
-      tree("Repeat the command.")
-          .ifPresent(it -> it.backups().forEach(folder -> search(folder, actors)));
+      tree("Repeat the command.").ifPresent(it -> it.backups().forEach(this::search));
       if (!namesList()) {
         say(
             "The next backup adds them to the list of erased actors. Until then a new cluster would have them again, unless you repeat this with --backups.");
@@ -113,6 +108,19 @@ final class EraseCommand implements Callable<Integer> {
     }
   }
 
+  /** One that has had only tasks has no state to read. */
+  private boolean isStored(String target, StateRequests requests) throws InterruptedException {
+    String path = StateRequests.pathOfActor(target, command);
+    return requests.get(path + "&state=stored").statusCode() == 200
+        || StateRequests.json(requests.ask(erasureOf(target) + "&dry_run=true", new byte[0]))
+            .path("stored")
+            .asBoolean();
+  }
+
+  private String erasureOf(String target) {
+    return StateRequests.pathOfActor(target, command).replaceFirst("actors", "erasures");
+  }
+
   private boolean erase(StateRequests requests) throws InterruptedException {
     long startNanos = System.nanoTime();
     Map<String, String> cursors = new LinkedHashMap<>();
@@ -121,12 +129,14 @@ final class EraseCommand implements Callable<Integer> {
     while (true) {
       List<String> left = new ArrayList<>();
       for (String target : List.copyOf(cursors.keySet())) {
-        String path = StateRequests.pathOfActor(target, command).replaceFirst("actors", "erasures");
+        String path = erasureOf(target);
         JsonNode step =
             StateRequests.json(requests.ask(path + "&cursor=" + cursors.get(target), new byte[0]));
         cursors.put(target, step.path("cursor").asText());
         step.path("left").forEach(it -> left.add(target + ": " + it.asText() + "."));
-        list(Erasure.read(HexFormat.of().parseHex(step.path("record").asText())));
+        Erasure made = Erasure.read(HexFormat.of().parseHex(step.path("record").asText()));
+        actors.put(target, made.actor());
+        list(made);
         if (step.path("done").asBoolean()) {
           cursors.remove(target);
           say(target + " is erased from every node.");
@@ -176,7 +186,7 @@ final class EraseCommand implements Callable<Integer> {
     }
   }
 
-  private void search(Path path, Map<String, ActorId> actors) {
+  private void search(Path path) {
     try {
       BackupFolder folder = new BackupFolder(path);
       BackupReader backup = new BackupReader(folder, folder.describe());

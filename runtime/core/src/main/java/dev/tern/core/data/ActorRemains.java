@@ -7,7 +7,8 @@ import java.util.List;
 /**
  * What the rows of one region's store still hold of an erased actor.
  *
- * @param mark a replica that has this erasure mark, or a later one, has those very rows
+ * @param mark a replica that has this erasure mark, or a later one, has those very rows. It is 0 if
+ *     the region has not answered.
  * @param left in words
  */
 public record ActorRemains(int region, long mark, List<String> left) {

@@ -22,28 +22,50 @@ public record ErasureStep(Erasure erasure, List<ActorRemains> regions) {
   /** It may be repeated, and must be until nothing is {@link #left}. */
   public static CompletableFuture<ErasureStep> take(
       StateReader reader, ActorType<?> type, String key) {
-    return reader
-        .get(type, key, false)
+    return isStored(reader, type, key)
         .thenCompose(
-            row -> {
-              if (row.version() == 0) {
+            stored -> {
+              if (!stored) {
                 throw new Invalid(Answer.Flaw.NOT_FOUND, "there is no such actor");
               }
               return reader.call(new StateQuery(type, StateQuery.ERASE).request(key, new byte[0]));
             })
         .thenApply(deletion -> Erasure.read(Objects.requireNonNull(deletion.result())))
-        .thenCompose(erasure -> search(reader, type, erasure));
+        .thenCompose(
+            erasure ->
+                search(reader, type, key, erasure.toBytes())
+                    .thenApply(it -> new ErasureStep(erasure, it)));
   }
 
-  private static CompletableFuture<ErasureStep> search(
-      StateReader reader, ActorType<?> type, Erasure erasure) {
+  /** Whether there is anything to erase. An actor that has had only tasks has no version. */
+  public static CompletableFuture<Boolean> isStored(
+      StateReader reader, ActorType<?> type, String key) {
     return reader
-        .call(
-            new StateQuery(type, StateQuery.REMAINS)
-                .request(erasure.actor().key(), erasure.toBytes()))
-        .thenApply(
-            it ->
-                new ErasureStep(erasure, ActorRemains.listIn(Objects.requireNonNull(it.result()))));
+        .get(type, key, false)
+        .thenCompose(
+            row ->
+                row.version() > 0
+                    ? CompletableFuture.completedFuture(true)
+                    : search(reader, type, key, new byte[0]).thenApply(ErasureStep::anyHasRows));
+  }
+
+  private static boolean anyHasRows(List<ActorRemains> regions) {
+    if (regions.stream().anyMatch(it -> it.mark() != 0 && !it.left().isEmpty())) {
+      return true;
+    }
+    Optional<String> silent = regions.stream().flatMap(it -> it.left().stream()).findFirst();
+    if (silent.isPresent()) {
+      throw new Invalid(
+          Answer.Flaw.NOT_FOUND, "the actor has no state, and may have tasks, but " + silent.get());
+    }
+    return false;
+  }
+
+  private static CompletableFuture<List<ActorRemains>> search(
+      StateReader reader, ActorType<?> type, String key, byte[] erasure) {
+    return reader
+        .call(new StateQuery(type, StateQuery.REMAINS).request(key, erasure))
+        .thenApply(it -> ActorRemains.listIn(Objects.requireNonNull(it.result())));
   }
 
   /** Names the marks of this step, which must have left nothing. */

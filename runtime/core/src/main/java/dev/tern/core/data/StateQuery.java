@@ -36,7 +36,7 @@ public record StateQuery(ActorType<?> type, int id) implements ActorMethod {
 
   /**
    * Has each region drop what it can of an erased actor, and tell its {@link ActorRemains}. Each
-   * keeps the argument, if there is one, which is an {@link Erasure}.
+   * keeps the argument, which is an {@link Erasure}. With none, they only look for the actor.
    */
   public static final int REMAINS = 24;
 

@@ -1,5 +1,6 @@
 package dev.tern.core.host;
 
+import dev.tern.api.Instances;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
@@ -7,6 +8,8 @@ import dev.tern.core.copy.Copy;
 import dev.tern.core.data.ActorRemains;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.ownership.ErasureMark;
+import dev.tern.core.ownership.OwnershipHeader;
+import dev.tern.core.recovery.LocationReport;
 import dev.tern.core.shard.CallAttempt;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.StoreKeys;
@@ -70,14 +73,16 @@ public final class RemainsSearch {
       unread.add(
           new RowKind(
               StoreKeys.outbox(role, actor),
-              _ -> true,
+              it -> !onlyLooks() || StoreKeys.isTaskMark(it.key()),
               "unfinished letters, updates or tasks; if they stay, see 'tern letters' and 'tern tasks'"));
     }
-    unread.add(
-        new RowKind(
-            StoreKeys.image(StoreKeys.Role.HOME, actor),
-            it -> LiveState.isIn(it.value()),
-            "its state"));
+    byte[] home = StoreKeys.image(StoreKeys.Role.HOME, actor);
+    if (onlyLooks()) {
+      unread.add(new RowKind(home, this::wasUsed, "the actor"));
+      unread.add(new RowKind(StoreKeys.memories(actor), _ -> true, "outcomes of its calls"));
+      return;
+    }
+    unread.add(new RowKind(home, it -> LiveState.isIn(it.value()), "its state"));
     unread.add(copy);
     for (byte[] prefix : StoreKeys.allOf(actor)) {
       if (!Arrays.equals(prefix, StoreKeys.memories(actor))
@@ -94,6 +99,17 @@ public final class RemainsSearch {
             StoreKeys.memories(actor),
             ErasureMark::holdsResult,
             "results of recent calls, which expire in half an hour, or at most a week"));
+  }
+
+  private boolean onlyLooks() {
+    return attempt.call().arguments().length == 0;
+  }
+
+  /** A mere query leaves a pointer, or gives a multi-instance actor its sequencer. */
+  private boolean wasUsed(Store.Entry home) {
+    return attempt.method().type().instances() == Instances.SINGLE
+        ? LocationReport.ofHome(home).holdsState()
+        : OwnershipHeader.hasAffairs(home.value());
   }
 
   void start() {
@@ -121,13 +137,12 @@ public final class RemainsSearch {
       read(kind, kind.prefix);
       return;
     }
-    if (attempt.call().arguments().length > 0) {
-      shard
-          .outcomes()
-          .keepErasure(StoreKeys.erasure(attempt.call().actor()), attempt.call().arguments());
-    }
     long mark = shard.nextTicket();
-    shard.put(StoreKeys.erasureMark(), new Output().writeLong(mark).toBytes());
+    if (!onlyLooks()) {
+      ActorId actor = attempt.call().actor();
+      shard.outcomes().keepErasure(StoreKeys.erasure(actor), attempt.call().arguments());
+      shard.put(StoreKeys.erasureMark(), new Output().writeLong(mark).toBytes());
+    }
     shard.afterCommit(() -> gather(new ActorRemains(shard.host().cluster().region(), mark, left)));
   }
 

@@ -3,6 +3,7 @@ package dev.tern.core.ownership;
 import dev.tern.api.spi.Answer;
 import dev.tern.core.ActorId;
 import dev.tern.core.call.CallMessage;
+import dev.tern.core.data.StateQuery;
 import dev.tern.core.directory.Claim;
 import dev.tern.core.directory.DirectoryCheck;
 import dev.tern.core.directory.Location;
@@ -77,6 +78,7 @@ final class ActorLocator {
   private boolean needsNoActor(CallAttempt attempt) {
     return attempt.isQuery()
         && attempt.call().method() != LetterBatch.METHOD
+        && !(attempt.method() instanceof StateQuery it && it.id() == StateQuery.ERASE)
         && !attempt.call().moveHere()
         && !needed
         && !home.recorded()

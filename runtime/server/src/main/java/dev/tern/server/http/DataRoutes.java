@@ -276,9 +276,14 @@ final class DataRoutes {
   /** Files are purged only once no row is left, and as of the first step that found that. */
   CompletableFuture<Response> erase(RequestTarget target, OperatorApi node) {
     ActorType<?> type = typeIn(target);
-    target.allowOnly(List.of("key", "cursor"));
+    target.allowOnly(List.of("key", "cursor", "dry_run"));
     if (!(target.keyAt(4) instanceof String key)) {
       throw BadRequest.malformed("name an actor");
+    }
+    if (target.choice("dry_run", List.of("false", "true")).equals("true")) {
+      return within(
+          actors,
+          () -> ErasureStep.isStored(reader, type, key).thenApply(it -> ok(Map.of("stored", it))));
     }
     String given = target.parameters().getOrDefault("cursor", "");
     return within(
