@@ -10,7 +10,7 @@ After a restore the letters got their `orElse` (O11203) and the tasks were told 
 **Cause** A restore built her mark from nothing, and gave it only her decided trades and her live letters. It took each repeat for a new call.
 
 **Fix** `ErasureMark` makes the mark out of the stored actor, for a whole restore and for one actor by actor. It keeps her senders' positions, her dead letters, and every outcome without its result, as a live erasure does.
-A letter to herself loses its arguments, and still passes on to a fallback for another. A caller of her unfinished task is left in doubt, and the restore names a trade that held her.
+A letter to herself loses its arguments, and still passes on to a fallback for another. A task that waits for an unfinished one of hers is listed as stuck, and the restore names a trade that held her.
 
 **Cost** A task that needs a dropped result is listed as stuck. A dead letter keeps its arguments, which are meant for another, until it is retried or dropped.
 The copies of a multi-instance actor are still dropped whole, with their verdicts on clients' numbered updates.

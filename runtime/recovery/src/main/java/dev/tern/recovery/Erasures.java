@@ -64,13 +64,14 @@ final class Erasures {
   /** Names an actor for the operator, and each of its tasks that is dropped with it. */
   static List<String> report(ActorId actor, Stream<TaskMark> unfinished) {
     String erased = "'%s' was erased after its backup, and stays deleted.".formatted(actor.key());
+    Set<String> named = new HashSet<>();
     Stream<String> tasks =
         unfinished
+            .filter(it -> named.add(it.id()))
             .map(
                 it ->
                     "The task that '%s' began at %s is dropped with it, and may be half done; check by hand the actors that it updates."
-                        .formatted(actor.key(), Instant.ofEpochMilli(it.beganWallMs())))
-            .distinct();
+                        .formatted(actor.key(), Instant.ofEpochMilli(it.beganWallMs())));
     return Stream.concat(Stream.of(erased), tasks).toList();
   }
 

@@ -30,6 +30,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Coins pass through a broker by every way, and a backup is cut with answers on their way. The
@@ -56,6 +57,7 @@ final class ErasedBrokerTest {
 
   @ParameterizedTest
   @MethodSource("seeds")
+  @ValueSource(longs = 100) // Givers wait for tasks of the broker that are dropped.
   void coinsAreConservedAndItsDataIsInNoStore(long seed) {
     boolean whole = seed % 3 != 0;
     BackupFolder backup = backUpAmidCoins(seed);

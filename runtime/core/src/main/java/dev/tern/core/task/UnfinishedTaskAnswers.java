@@ -121,6 +121,7 @@ final class UnfinishedTaskAnswers {
     return failure.equals(DIVERGED)
             || failure.equals(STRANDED)
             || failure.equals(LOG_LOST)
+            || failure.equals(LOG_GONE)
             || failure.equals(RESULT_UNLOGGED)
             || failure.equals(KEY_LOST)
             || failure.equals(RESULT_UNREADABLE)
