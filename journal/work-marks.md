@@ -21,6 +21,13 @@ A builder that is shown a loop's variable taints all that comes of it, even earl
 
 At first the work's own body could taint a value, and a list of tokens that it passed on was stranded. The simulator then stranded a task whose work captured whether a set outside had its name, so `contains` now has a source.
 
+## Lone pieces
+
+Sources were not enough: [text made from a `Map.of`](bugs/E11503-a-changed-value-strands-a-task.md) has none, and differs in each JVM. Values need only choose among pieces of one code, so a piece that is the only one of its code should pass whatever it captures.
+The log cannot say that. A loop that awaits each piece has logged only its first, and looks just the same. To wait for the second piece is too late, since the code has by then acted on the wrong result.
+So `LoneLambdas` proves it from the class file, for the task's own method, and both builds must agree. A helper may be called from anywhere, so its pieces are never lone.
+`CapturedSources` stays, for loops and helpers that capture a token. An edited piece is still held to its values, which are all that tells a mended body from other work in its place.
+
 ## Where the marks are made
 
 The compiler's weaver wrapped work only where it knew the result's type, and saw no library. Sites are now found in the class file alone, by code that the compiler and the node's loader share.

@@ -1,6 +1,6 @@
 # A10601. One piece of blocking work was told another's result
 
-**Partly fixed.** Two shapes are left.
+**Partly fixed.** Some shapes are left.
 
 **Found by** A test of tasks and outside services, from outside.
 
@@ -10,12 +10,13 @@
 
 **Fix** Each step [says what its work was](../work-marks.md). A run that asks for other work diverges, and its task is listed with both places.
 
-**Cost** About 50 bytes for a step's first piece and 15 for each further one of a loop, and the hashing of captured values on the loop. Work that captures a changing value through a parameter or a collection now gets stuck.
+**Cost** About 50 bytes for a step's first piece and 15 for each further one of a loop, and the hashing of captured values on the loop. Work in a loop or a helper that captures a changing value [may now get stuck](E11503-a-changed-value-strands-a-task.md).
 
 **Left**
 
 - Unrelated work that a build puts in the very place of the old passes for a mended body. No measure of likeness tells them apart: this bug's own pieces differ in one word, as a mended address does.
 - Pieces that differ only in an object that is no result or argument go by order. To read every object's fields would strand each task whose work holds a client with a counter or a random id.
+- So do pieces that differ only behind a wrapper of a collection, or in the [unread part of a large value](E11505-a-captured-table-is-read-on-the-loop.md).
 - Work that disk format 8 or older logged goes by order too.
 
-**Test** `WorkMarksTest` draws tasks, edits and faults. `WorkAcrossBuildsTest` has the values, and the two shapes as marked cases.
+**Test** `WorkMarksTest` draws tasks, edits and faults. `WorkAcrossBuildsTest` has the values, and the shapes that are left as marked cases.

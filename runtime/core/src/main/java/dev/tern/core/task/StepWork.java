@@ -46,7 +46,8 @@ record StepWork(Map<Integer, WorkMark> marks) {
               in.readVarInt(),
               in.readInt(),
               in.readList(Input::readInt),
-              List.of()));
+              List.of(),
+              in.readBoolean()));
     }
     return new WorkMark(sites.get(site), in.readList(_ -> readValue(in, sites)));
   }
@@ -73,7 +74,7 @@ record StepWork(Map<Integer, WorkMark> marks) {
     out.writeVarLong(sites.getOrDefault(site, sites.size()));
     if (sites.putIfAbsent(site, sites.size()) == null) {
       out.writeString(site.method()).writeVarLong(site.index()).writeInt(site.code());
-      out.writeList(site.pieces(), (it, _) -> out.writeInt(it));
+      out.writeList(site.pieces(), (it, _) -> out.writeInt(it)).writeBoolean(site.isLone());
     }
     out.writeList(mark.values(), (it, _) -> write(it, out, sites));
   }

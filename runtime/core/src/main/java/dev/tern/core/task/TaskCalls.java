@@ -335,8 +335,10 @@ final class TaskCalls {
 
   WorkMark markOf(Callable<?> piece) {
     if (marker == null) {
+      String task = attempt.method().type().name() + "." + attempt.method().name();
       marker =
-          new WorkMarker(catalog.valueClasses(), log.stream("marks").nextLong(), givenServices);
+          new WorkMarker(
+              catalog.valueClasses(), task, log.stream("marks").nextLong(), givenServices);
     }
     return marker.markOf(piece);
   }

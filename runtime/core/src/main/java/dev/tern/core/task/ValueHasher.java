@@ -12,12 +12,14 @@ import java.lang.reflect.Proxy;
 import java.util.Collection;
 import java.util.ConcurrentModificationException;
 import java.util.IdentityHashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntUnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -30,8 +32,11 @@ final class ValueHasher {
   /** Of more, those with the lowest paths are listed. */
   private static final int MOST_FIELDS = 32;
 
-  /** More than any result has. */
-  private static final int MOST_PARTS = 1 << 23;
+  /** This is read on the loop. Of a larger value, the same parts are left out in every run. */
+  private static final int MOST_PARTS = 4096;
+
+  /** Or bytes. A text that is too long loses its middle. */
+  private static final int CHARS_PER_PART = 16;
 
   private static final long UNREADABLE = 0;
 
@@ -40,6 +45,24 @@ final class ValueHasher {
       Pattern.compile(
           "java\\.net\\.UR[IL]|java\\.io\\.File|sun\\.nio\\.fs\\.\\w+Path"
               + "|jdk\\.internal\\.net\\.http\\.ImmutableHttpRequest");
+
+  /**
+   * The JDK's collections that hold their own elements. Any other may stand for an outside store or
+   * be shared by threads, and so may what a wrapper such as {@code unmodifiableMap} hides.
+   */
+  private static final Pattern PLAIN_COLLECTION =
+      Pattern.compile(
+          "java\\.util\\.((Array|Linked)List|ArrayDeque|PriorityQueue|Vector|Stack|Hashtable"
+              + "|(Hash|LinkedHash|IdentityHash|Tree|Enum|RegularEnum|JumboEnum)(Map|Set)"
+              + "|ImmutableCollections|Arrays|Collections\\$(Empty|Singleton|Copies)\\w+)(\\$.*)?");
+
+  private static final ClassValue<Boolean> IS_PLAIN =
+      new ClassValue<>() {
+        @Override
+        protected Boolean computeValue(Class<?> type) {
+          return PLAIN_COLLECTION.matcher(type.getName()).matches();
+        }
+      };
 
   private static final Pattern OF_RUNTIME = Pattern.compile("dev\\.tern\\.(api|core|server)\\.");
 
@@ -59,7 +82,7 @@ final class ValueHasher {
   private final long salt;
   private final IdentityHashMap<Object, Boolean> services;
   private final TreeMap<Integer, Integer> fields = new TreeMap<>();
-  private int parts;
+  private int partsLeft = MOST_PARTS;
 
   ValueHasher(ValueClasses classes, long salt, IdentityHashMap<Object, Boolean> services) {
     this.classes = classes;
@@ -94,7 +117,7 @@ final class ValueHasher {
         && hasLastingName(value.getClass())) {
       rest = ofText(value.getClass().getSimpleName());
     }
-    if (rest == UNREADABLE || parts > MOST_PARTS) {
+    if (rest == UNREADABLE) {
       return Data.UNREADABLE;
     }
     int paths = 0;
@@ -111,13 +134,16 @@ final class ValueHasher {
 
   /** How much was read. */
   int parts() {
-    return parts;
+    return MOST_PARTS - partsLeft;
   }
 
   private long hash(@Nullable Object value, long path, long place, int depth) {
+    if (partsLeft == 0) {
+      return UNREADABLE;
+    }
+    partsLeft--;
     // What nests deeper than any result may lead in a circle.
-    parts = depth > Codec.MAX_DEPTH ? MOST_PARTS + 1 : parts + 1;
-    if (parts > MOST_PARTS || (value != null && services.containsKey(value))) {
+    if (depth > Codec.MAX_DEPTH || (value != null && services.containsKey(value))) {
       return UNREADABLE;
     }
     return switch (value) {
@@ -128,14 +154,13 @@ final class ValueHasher {
       case Float _, Double _ ->
           mix(salt + 2, Double.doubleToLongBits(((Number) value).doubleValue()));
       case Enum<?> it -> ofText(classes.storedNameOf(it));
-      case byte[] it -> ofBytes(it);
+      case byte[] it -> ofUnits(salt + 6, it.length, i -> it[i]);
       case Tern _ -> UNREADABLE;
       case Record it -> ofFields(it, path, place, depth + 1);
       case Optional<?> it -> ofSequence(it.stream().toList(), path, place, depth + 1);
-      case Map.Entry<?, ?> it -> ofEntry(it, path, place, depth + 1);
-      // Threads share these, so they are no part of one task.
-      case Object it when it.getClass().getPackageName().equals("java.util.concurrent") ->
-          UNREADABLE;
+      case Map.Entry<?, ?> it when it.getClass().getModule() == Map.class.getModule() ->
+          ofEntry(it, path, place, depth + 1);
+      case Collection<?> _, Map<?, ?> _ when !IS_PLAIN.get(value.getClass()) -> UNREADABLE;
       case Set<?> it -> ofSet(it, path, place, depth + 1);
       case Map<?, ?> it -> ofSet(it.entrySet(), path, place, depth + 1);
       case Collection<?> it -> ofSequence(it, path, place, depth + 1);
@@ -166,47 +191,54 @@ final class ValueHasher {
     return mix(key, hash(entry.getValue(), path, mix(place, key), depth));
   }
 
+  /** Its order may differ between runs, so each element has an equal share of what is left. */
   private long ofSet(Set<?> elements, long path, long place, int depth) {
-    long hash = mix(salt + 3, elements.size());
-    for (Object element : elements) {
-      hash += mix(0, hash(element, path, place, depth));
+    int size = elements.size();
+    long hash = mix(salt + 3, size);
+    if (size == 0 || size > partsLeft) {
+      return hash;
     }
+    int share = partsLeft / size;
+    int spare = partsLeft % size;
+    for (Object element : elements) {
+      partsLeft = share;
+      hash += mix(0, hash(element, path, place, depth));
+      spare += partsLeft;
+    }
+    partsLeft = spare;
     return hash;
   }
 
   private long ofSequence(Collection<?> elements, long path, long place, int depth) {
     long hash = mix(salt + 4, elements.size());
-    int index = 0;
-    for (Object element : elements) {
-      hash = mix(hash, hash(element, path, mix(place, index++), depth));
+    Iterator<?> rest = elements.iterator();
+    for (int i = 0; partsLeft > 0 && rest.hasNext(); i++) {
+      hash = mix(hash, hash(rest.next(), path, mix(place, i), depth));
     }
     return hash;
   }
 
   private long ofArray(Object array, long path, long place, int depth) {
-    long hash = salt + 5;
-    for (int i = 0; i < Array.getLength(array); i++) {
+    int length = Array.getLength(array);
+    long hash = mix(salt + 5, length);
+    for (int i = 0; partsLeft > 0 && i < length; i++) {
       hash = mix(hash, hash(Array.get(array, i), path, mix(place, i), depth));
     }
     return hash;
   }
 
-  private long ofBytes(byte[] bytes) {
-    long hash = salt + 6;
-    for (byte it : bytes) {
-      hash = CallsDigester.stir(hash, it);
-    }
-    parts += bytes.length / Long.SIZE;
-    return mix(hash, bytes.length);
+  private long ofText(String text) {
+    return ofUnits(salt + 7, text.length(), text::charAt);
   }
 
-  private long ofText(String text) {
-    long hash = salt + 7;
-    for (int i = 0; i < text.length(); i++) {
-      hash = CallsDigester.stir(hash, text.charAt(i));
+  private long ofUnits(long start, int length, IntUnaryOperator unitAt) {
+    int read = Math.min(length, (partsLeft + 1) * CHARS_PER_PART);
+    long hash = start;
+    for (int i = 0; i < read; i++) {
+      hash = CallsDigester.stir(hash, unitAt.applyAsInt(i < read / 2 ? i : length - read + i));
     }
-    parts += text.length() / Long.SIZE;
-    return mix(hash, text.length());
+    partsLeft = Math.max(0, partsLeft - read / CHARS_PER_PART);
+    return mix(hash, length);
   }
 
   private static boolean isShownByText(Object value) {

@@ -1,20 +1,26 @@
 package dev.tern.core.task;
 
 import dev.tern.api.spi.weave.WorkSite;
+import dev.tern.core.task.CapturedValue.Code;
+import dev.tern.core.task.CapturedValue.Data;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a piece of blocking work was: its code, its place, and the values that it captured. It is
  * the same piece if its code and values are, wherever it stands now, or if it was edited in place.
+ * Values are there to choose among pieces of one code, so those of a lone piece may differ.
  */
 record WorkMark(WorkSite site, List<CapturedValue> values) {
   /** Whether this logged piece and one that a run asks for are the same. */
   boolean matches(WorkMark asked) {
-    return (hasCodeOf(asked) && hasValuesOf(asked))
+    return isUneditedIn(asked)
         || (wasEditedInto(asked.site)
-            && (includes(values, asked.values) || includes(asked.values, values)));
+            && (includes(values, asked.values) || includes(asked.values, values)))
+        || (asked.wrapped() instanceof WorkMark inner && isUneditedIn(inner))
+        || (wrapped() instanceof WorkMark before && before.isUneditedIn(asked));
   }
 
   /** Equal for pieces in which nothing differs but their place. */
@@ -43,10 +49,34 @@ record WorkMark(WorkSite site, List<CapturedValue> values) {
     return site.code() == other.site.code() || !site.isKnown() || !other.site.isKnown();
   }
 
-  private boolean hasValuesOf(WorkMark asked) {
-    return values.size() == asked.values.size()
-        && IntStream.range(0, values.size())
-            .allMatch(i -> values.get(i).matches(asked.values.get(i)));
+  private boolean isUneditedIn(WorkMark asked) {
+    if (!hasCodeOf(asked) || values.size() != asked.values.size()) {
+      return false;
+    }
+    boolean isLone = site.isLone() && asked.site.isLone() && hasPlaceOf(asked.site);
+    return IntStream.range(0, values.size())
+        .allMatch(
+            i ->
+                (isLone && values.get(i) instanceof Data)
+                    || values.get(i).matches(asked.values.get(i)));
+  }
+
+  private boolean hasPlaceOf(WorkSite now) {
+    return site.isKnown() && site.method().equals(now.method()) && site.index() == now.index();
+  }
+
+  /**
+   * The lambda that this piece is only a wrapper of, as a helper's timer is. A helper with more
+   * pieces may do several things with it.
+   */
+  private @Nullable WorkMark wrapped() {
+    List<CapturedValue> telling = values.stream().filter(CapturedValue::tellsPiecesApart).toList();
+    return site.pieces().size() == 1
+            && telling.size() == 1
+            && telling.getFirst() instanceof Code it
+            && it.mark().site().isKnown()
+        ? it.mark()
+        : null;
   }
 
   /**
@@ -55,7 +85,7 @@ record WorkMark(WorkSite site, List<CapturedValue> values) {
    */
   private boolean wasEditedInto(WorkSite now) {
     int index = site.index();
-    if (!site.isKnown() || !site.method().equals(now.method()) || index != now.index()) {
+    if (!hasPlaceOf(now)) {
       return false;
     }
     List<Integer> before = site.pieces();

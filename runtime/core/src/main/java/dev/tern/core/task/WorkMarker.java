@@ -24,13 +24,19 @@ final class WorkMarker {
   private static final int MOST_LARGE = 16;
 
   private final ValueClasses classes;
+  private final String task;
   private final long salt;
   private final IdentityHashMap<Object, Boolean> services;
   private final IdentityHashMap<Object, Data> large = new IdentityHashMap<>(0);
 
-  /** No player knows the {@code salt}, so none can choose two values with one hash. */
-  WorkMarker(ValueClasses classes, long salt, IdentityHashMap<Object, Boolean> services) {
+  /**
+   * The {@code task} is named as a {@link WorkSite#method} is. No player knows the {@code salt}, so
+   * none can choose two values with one hash.
+   */
+  WorkMarker(
+      ValueClasses classes, String task, long salt, IdentityHashMap<Object, Boolean> services) {
     this.classes = classes;
+    this.task = task;
     this.salt = salt;
     this.services = services;
   }
@@ -40,7 +46,7 @@ final class WorkMarker {
   }
 
   private WorkMark markOf(Object code, int depth) {
-    WorkSite site = WorkSite.of(code.getClass());
+    WorkSite site = WorkSite.of(code.getClass()).within(task);
     List<Field> fields =
         services.containsKey(code) ? List.of() : ValueHasher.fieldsOf(code.getClass());
     List<CapturedValue> values = new ArrayList<>(fields.size());

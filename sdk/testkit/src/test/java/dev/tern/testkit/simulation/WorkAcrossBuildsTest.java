@@ -34,6 +34,14 @@ final class WorkAcrossBuildsTest {
           SHOP shop, String name, java.util.concurrent.CompletableFuture<String> work) {
         return work.thenAccept(it -> shop.heard("ana", name, it));
       }
+      static java.util.concurrent.CompletableFuture<String> timed(
+          TaskContext context, java.util.concurrent.Callable<String> work) {
+        return context.blocking(work);
+      }
+      static java.util.concurrent.CompletableFuture<String> send(
+          TaskContext context, SHOP shop, String body) {
+        return context.blocking(() -> shop.work("ana", "sent", body, body));
+      }
       @Task static java.util.concurrent.CompletableFuture<Void> buy(TaskContext context) {
         SHOP shop = context.service(SHOP.class);
         List<java.util.concurrent.CompletableFuture<Void>> all = new ArrayList<>();
@@ -48,6 +56,9 @@ final class WorkAcrossBuildsTest {
   private static final String SCREEN =
       "all.add(hear(shop, \"screen\", context.blocking(() -> shop.work(\"ana\", \"screen\"))));\n";
   private static final String CHARGE = SCREEN.replace("screen", "charge");
+
+  private static final String WRAPPING = "/* the helper wraps its work */";
+  private static final String TEXT_OF_A_SET = "String.join(\",\", shop.setOf(\"a\", \"b\", \"c\"))";
 
   private final Scenario scenario = new Scenario(Wiring.DIRECT);
   private final Workshop shop = new Workshop();
@@ -128,6 +139,140 @@ final class WorkAcrossBuildsTest {
     assertEnded();
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Collections.nCopies(Integer.MAX_VALUE, item)",
+        "\"-\".repeat(200_000) + item",
+        "List.of(shop.setOf(\"x\".repeat(50_000), \"y\".repeat(10_000), \"z\"), item)",
+        "List.of(shop.setOf(java.util.stream.IntStream.range(0, 5000).mapToObj(it -> \"n\" + it).toArray(String[]::new)), item)"
+      })
+  void everyRunReadsTheSameSmallPartOfALargeValue(String large) {
+    String loop =
+        loop(
+            "Parcel parcel = new Parcel(item); var large = %s;".formatted(large),
+            "parcel.item, large");
+
+    deploy(loop, loop);
+
+    assertEnded();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"store", "Collections.unmodifiableMap(store)", "store.keySet()", "List.of(store)"})
+  void aCollectionThatMayStandForAnOutsideStoreIsNotRead(String captured) {
+    String store =
+        """
+        Map<String, String> store = new AbstractMap<>() {
+          public Set<Map.Entry<String, String>> entrySet() {
+            shop.heard("ana", "the loop", "a scan");
+            return Set.of();
+          }
+        };
+        var view = %s;
+        """;
+    String loop = loop(store.formatted(captured), "item, view");
+
+    deploy(loop, loop);
+
+    assertEnded();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        TEXT_OF_A_SET,
+        "new ArrayList<>(shop.setOf(\"a\", \"b\", \"c\"))",
+        "shop.token().hashCode() * 1000",
+        "all.isEmpty() ? shop.token() : \"none\"",
+        "new Call(shop, shop.token())"
+      })
+  void aLonePieceMayCaptureOtherValues(String value) {
+    String work =
+        "var value = %s;\n".formatted(value)
+            + SCREEN.replace("\"screen\")", "\"screen\", value)")
+            + "all.add(all.get(0).thenCompose(_ -> timed(context, () -> shop.work(\"ana\", \"next\", value))).thenRun(() -> {}));";
+
+    deploy(work, work);
+
+    assertEnded();
+  }
+
+  /** In each, only the first turn is logged, and the next run starts with another item. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "var turn = DONE; for (String item : items) { turn = turn.thenCompose(_ -> TURN); } all.add(turn);",
+        "int i = 0; do { String item = items.get(i); all.add(TURN); } while (++i < 1);",
+        "items.stream().limit(1).forEach(item -> all.add(TURN));",
+        "java.util.function.Function<String, java.util.concurrent.CompletableFuture<Void>> turn = item -> TURN;"
+            + " all.add(DONE.thenApply(_ -> items.get(0)).thenCompose(turn).thenApply(_ -> items.get(1)).thenCompose(turn));",
+        "String item = items.get(0), next = items.get(1);"
+            + " all.add(TURN.thenRun(() -> context.blocking(() -> shop.work(\"ana\", next))));",
+        "String item = items.get(0); all.add(TURN.thenCompose(_ -> buy(context)));",
+        "class Again { static void go(TaskContext it) { buy(it); } }"
+            + " String item = items.get(0); all.add(TURN.thenRun(() -> Again.go(context)));"
+      })
+  void aPieceWhoseCodeMayComeAgainIsNotLone(String turns) {
+    String turn =
+        """
+        hear(shop, item, context.blocking(() -> shop.work("ana", item)))
+            .thenCompose(_ -> context.blocking(() -> shop.work("ana", "last", 1))).thenRun(() -> {})
+        """;
+    String work =
+        "var items = new ArrayList<>(shop.setOf(\"a\", \"b\", \"c\"));"
+            + turns
+                .replace("TURN", turn)
+                .replace("DONE", "java.util.concurrent.CompletableFuture.allOf()");
+
+    deploy(work, work);
+
+    assertThat(shop.misheard).isEmpty();
+    assertThat(stuck()).singleElement().matches(it -> it.reason().contains("other values"));
+  }
+
+  @Test
+  void aHelperMayComeToWrapItsWork() {
+    String work = SCREEN.replace("context.blocking(", "timed(context, ");
+
+    deploy(work, work + WRAPPING);
+
+    assertEnded();
+  }
+
+  @Test
+  void andMayCeaseTo() {
+    String work = SCREEN.replace("context.blocking(", "timed(context, ");
+
+    deploy(work + WRAPPING, work);
+
+    assertEnded();
+  }
+
+  @Test
+  @ExpectedToFail("E11503")
+  void aHelpersOnlyPieceMayCaptureOtherValues() {
+    String work =
+        "all.add(hear(shop, \"sent\", send(context, shop, %s)));".formatted(TEXT_OF_A_SET);
+
+    deploy(work, work);
+
+    assertEnded();
+  }
+
+  @Test
+  @ExpectedToFail("E11504")
+  void aValueMayBeMadeOutsideItsWork() {
+    String values = "String who = context.key(), item = all.toString();";
+
+    deploy(
+        values + SCREEN.replace("\"screen\")", "\"screen\", item + who)"),
+        values + "String body = item + who;" + SCREEN.replace("\"screen\")", "\"screen\", body)"));
+
+    assertEnded();
+  }
+
   @Test
   void aCapturedConstantOrVariantMayBeRenamed() {
     String loop = loop("Object[] won = {Tier.GOLD, new Cup()};", "item, won");
@@ -166,6 +311,16 @@ final class WorkAcrossBuildsTest {
     assertThat(shop.misheard).isEmpty();
   }
 
+  @Test
+  @ExpectedToFail("A10601")
+  void andSoAreThoseThatDifferOnlyBehindAWrapper() {
+    String loop = loop("var batch = Collections.synchronizedList(List.of(item));", "batch.get(0)");
+
+    deploy(loop, loop);
+
+    assertThat(shop.misheard).isEmpty();
+  }
+
   private static String loop(String made, String arguments) {
     return """
         for (String item : shop.setOf("a", "b", "c")) {
@@ -181,8 +336,8 @@ final class WorkAcrossBuildsTest {
     start(before);
     scenario.settled(
         scenario.inWest, CompiledActors.request(type(before), "ana", "buy", new Output()));
-    List<String> order = List.copyOf(shop.setOf("a", "b", "c"));
-    while (order.equals(List.copyOf(shop.setOf("a", "b", "c")))) {
+    String first = shop.setOf("a", "b", "c").iterator().next();
+    while (first.equals(shop.setOf("a", "b", "c").iterator().next())) {
       shop.starts++;
     }
     scenario.cluster.nodes().forEach(SimNode::crash);
@@ -213,6 +368,9 @@ final class WorkAcrossBuildsTest {
                 .replace("GOLD", "@RenamedFrom(\"GOLD\") GILT")
                 .replace("record Cup", "@RenamedFrom(\"Cup\") record Bowl")
             : BUYER;
+    if (work.contains(WRAPPING)) {
+      members = members.replace("blocking(work)", "blocking(() -> work.call().trim())");
+    }
     return CompiledActors.type("Buyer", Instances.SINGLE, members.formatted(work));
   }
 }

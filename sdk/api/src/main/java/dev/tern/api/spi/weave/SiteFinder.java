@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Callable;
 
 /**
@@ -44,6 +45,7 @@ final class SiteFinder {
 
   static Map<Position, WorkSite> sitesIn(ClassModel type) {
     SiteFinder finder = new SiteFinder(type);
+    LoneLambdas loneLambdas = new LoneLambdas(type, finder.hashes);
     boolean keepsContext =
         type.fields().stream().anyMatch(it -> it.fieldTypeSymbol().equals(CONTEXT));
     for (MethodModel method : type.methods()) {
@@ -56,7 +58,8 @@ final class SiteFinder {
             WorkSite.withoutPackage(type.thisClass().asInternalName())
                 + "."
                 + method.methodName().stringValue();
-        byKind.values().forEach(it -> finder.add(name, it));
+        Set<Position> lone = loneLambdas.of(method);
+        byKind.values().forEach(it -> finder.add(name, it, lone));
       }
     }
     return finder.sites;
@@ -94,13 +97,20 @@ final class SiteFinder {
         .anyMatch(it -> it instanceof InvokeInstruction call && FutureAdoption.chains(call));
   }
 
-  private void add(String method, List<Lambda> lambdas) {
+  private void add(String method, List<Lambda> lambdas, Set<Position> lone) {
     List<Integer> pieces =
         lambdas.stream().map(it -> CodeHashes.mix(hashes.of(it.made), sourcesOf(it))).toList();
     for (int index = 0; index < lambdas.size(); index++) {
       Lambda it = lambdas.get(index);
       sites.putIfAbsent(
-          it.position, new WorkSite(method, index, hashes.of(it.made), pieces, sourcesOf(it)));
+          it.position,
+          new WorkSite(
+              method,
+              index,
+              hashes.of(it.made),
+              pieces,
+              sourcesOf(it),
+              lone.contains(it.position)));
     }
   }
 

@@ -21,10 +21,18 @@ import org.jspecify.annotations.Nullable;
  * @param code a hash of what its body calls, and of its constants
  * @param pieces for each of its kind in that method, in order, a hash of its code and its sources
  * @param sources for each value that it captures, as {@link CapturedSources} has it, or none
+ * @param isLone whether it is among the {@link LoneLambdas} of that method
  */
 public record WorkSite(
-    String method, int index, int code, List<Integer> pieces, List<Integer> sources) {
-  public static final WorkSite UNKNOWN = new WorkSite("", 0, 0, List.of(), List.of());
+    String method,
+    int index,
+    int code,
+    List<Integer> pieces,
+    List<Integer> sources,
+    boolean isLone) {
+  public static final WorkSite UNKNOWN = new WorkSite("", 0, 0, List.of(), List.of(), false);
+
+  private static final String LONE = ";lone";
 
   private static final ClassValue<AtomicReference<WorkSite>> BY_CLASS =
       new ClassValue<>() {
@@ -50,7 +58,8 @@ public record WorkSite(
               Integer.parseInt(parts[1]),
               Integer.parseInt(parts[2]),
               numbersIn(parts[3]),
-              numbersIn(parts[4])));
+              numbersIn(parts[4]),
+              text.endsWith(LONE)));
     }
   }
 
@@ -58,8 +67,24 @@ public record WorkSite(
     return !method.isEmpty();
   }
 
+  /** A task with another name may call this site's method any number of times. */
+  public WorkSite within(String task) {
+    return isLone && !method.equals(task)
+        ? new WorkSite(method, index, code, pieces, sources, false)
+        : this;
+  }
+
   String toText() {
-    return method + ";" + index + ";" + code + ";" + textOf(pieces) + ";" + textOf(sources);
+    return method
+        + ";"
+        + index
+        + ";"
+        + code
+        + ";"
+        + textOf(pieces)
+        + ";"
+        + textOf(sources)
+        + (isLone ? LONE : "");
   }
 
   static String withoutPackage(String className) {
@@ -83,7 +108,7 @@ public record WorkSite(
       int index = kin.indexOf(type);
       return pieces.contains(0) || index < 0
           ? UNKNOWN
-          : new WorkSite(placeOf(type), index, pieces.get(index), pieces, List.of());
+          : new WorkSite(placeOf(type), index, pieces.get(index), pieces, List.of(), false);
     } catch (IllegalArgumentException _) {
       return UNKNOWN;
     }
