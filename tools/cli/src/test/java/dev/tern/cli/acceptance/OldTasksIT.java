@@ -14,17 +14,6 @@ import org.junit.jupiter.api.io.TempDir;
 final class OldTasksIT {
   private static final int PORT = 3800;
   private static final String RETRY = "Retry.attempts(9).pausing(WHILE, WHILE), Sleeper::reach";
-  private static final String RETRY_WHILE_FILE_EXISTS =
-      """
-      Retry.attempts(999).pausing(Duration.ofSeconds(1), Duration.ofSeconds(1)), () -> {
-        var tries = java.nio.file.Path.of("%s");
-        if (java.nio.file.Files.exists(tries)) {
-          java.nio.file.Files.writeString(tries, "x", java.nio.file.StandardOpenOption.APPEND);
-          throw new IOException("away");
-        }
-        return true;
-      }
-      """;
 
   private final TestCluster cluster = new TestCluster(OldTasksIT.class);
   @TempDir private Path old;
@@ -40,9 +29,7 @@ final class OldTasksIT {
     String source = Files.readString(OldData.SOURCE.resolve("tasks/Sleeper.java"));
     Path tries = Files.createFile(old.resolve("tries"));
     String mended =
-        source
-            .replace("OUTAGE = true", "OUTAGE = false")
-            .replace(RETRY, RETRY_WHILE_FILE_EXISTS.formatted(tries));
+        source.replace("OUTAGE = true", "OUTAGE = false").replace(RETRY, retryWhileExists(tries));
     Path app = data.compile(Files.writeString(old.resolve("Sleeper.java"), mended));
     data.putBackDisks(cluster, "tasks-8", "--regions 1 --nodes 1 --app " + app, PORT);
     cluster.run("up");
@@ -70,5 +57,19 @@ final class OldTasksIT {
         key + " to note " + List.of(notes),
         () -> http.call("Sleeper/%s/entries".formatted(key)),
         it -> it.served() && it.entries().equals(List.of(notes)));
+  }
+
+  private static String retryWhileExists(Path tries) {
+    return """
+      Retry.attempts(999).pausing(Duration.ofSeconds(1), Duration.ofSeconds(1)), () -> {
+        var tries = java.nio.file.Path.of("%s");
+        if (java.nio.file.Files.exists(tries)) {
+          java.nio.file.Files.writeString(tries, "x", java.nio.file.StandardOpenOption.APPEND);
+          throw new IOException("away");
+        }
+        return true;
+      }
+      """
+        .formatted(tries);
   }
 }
