@@ -33,7 +33,7 @@ Those 4 µs lie in the logs, the store's loops, the shipper and the hosts of eve
 | Snapshots of little data are 12 s apart, and not 4 | At home, folds, merges and snapshots fell from 4.9 to 3.3 µs, and bytes written to files from 5.5 to 4.65 for each committed. The log of such a replica is three times as long, and a standby's follower applies more after a copy. |
 | The pages of one scan share the listing of an overlay that is being folded | Not measured. In a profile at full size, listing it anew for each page was 23% of reading a standby's fill, during which the group applies nothing. |
 
-**Together,** in runs on the shared machine and without the JIT, a call went from 100 µs (twice) to 83 and 80, and the three regions' wake-ups from 34,300 a second to 27,900. Those runs were not in turn, and the machine's load differed. **The goal is missed.** [On a quiet machine](status.md#timed-in-turn) it takes 68 µs with the JIT, where it took about 86.
+**Together,** in runs on the shared machine and without the JIT, a call went from 100 µs (twice) to 83 and 80, and the three regions' wake-ups from 34,300 a second to 27,900. Those runs were not in turn, and the machine's load differed. **The goal is missed.** [On a quiet machine](status-73e3d2378.md#timed-in-turn) it takes 68 µs with the JIT, where it took about 86.
 
 **What it costs.** On the short beat a read takes as long as an update, about 3 ms more than it did. That is still less than on the long beat. The middle beat adds 1 ms to the average call.
 Neither applies where the store is slow or distant, or callers wait for their answers.

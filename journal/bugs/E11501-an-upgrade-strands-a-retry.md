@@ -1,6 +1,8 @@
 # E11501. An upgrade stranded each task that retried or polled
 
-**Found by** A test of the changed tasks from outside.
+**Fixed.**
+
+**Found by** a test of the changed tasks from outside.
 
 **Showed** A task began under disk format 8, took gold and tried its work. After the upgrade it tried once more and slept. At its next waking it was stuck, and no build could free it.
 

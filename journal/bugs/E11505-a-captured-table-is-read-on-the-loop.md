@@ -1,6 +1,8 @@
 # E11505. A table that work captured was read whole on the loop
 
-**Found by** A test of the changed tasks from outside.
+**Fixed.**
+
+**Found by** a test of the changed tasks from outside.
 
 **Showed** Work looked up one entry of a map of 300,000. Each call ran for too long, and the method was quarantined. A map that stood for an outside store was scanned from the event loop.
 

@@ -4,7 +4,7 @@ These are the bugs that were known in `675720e5` or `77c1a9ed`, and those that w
 Each page says how its bug showed, its cause, its fix and its test. [The open ones](#the-open-ones) come first,
 and [the waits and refusals](../cost-of-safety.md) say what the fixes cost.
 
-Of 785 bugs, 662 are fixed, 15 are stated limits, 79 are partly fixed and 29 are open.
+Of 820 bugs, 686 are fixed, 17 are stated limits, 81 are partly fixed and 36 are open.
 A bug counts as partly fixed if its page admits that any of it is left, other than a limit that the manual states. The list is not complete: each area that was read closely gave more.
 
 A test class in the last column has a case that is marked `@ExpectedToFail` with the bug's id. `./tern bugs ID` runs [a script](../../tests/bugs/README.md) on real processes.
@@ -16,13 +16,12 @@ Each of these is open, or fixed only in part. Its page says what is left.
 
 ### Lost data and wrong answers
 
-- After two bad disks in one group, a host that was cut off might have a batch of a lost epoch confirmed. A simulated client did. [T9601](T9601-a-test-kept-an-owner-of-a-lost-epoch.md)
-- After one region's restore, a survivor's sleeping task goes on though an update of it was undone. [KN5](KN5-a-restore-finishes-no-task-that-had-begun.md)
-- A task can end half done and unlisted if a rejection hides a bug in a future that the weaver cannot follow. [E8003](E8003-a-rejection-hid-a-bug.md)
-- Among half a million sockets on small machines, a killed node's players starve their region as they return, and `left` runs for connected players. [C9401](C9401-players-left-late-among-half-a-million.md)
-- A standby that is read without its spare may lack shards that were moving to a new store group. They come from the last backup. [R9502](R9502-a-standby-alone-can-lack-a-shard-that-moved.md)
+- One piece of blocking work can be told another's result, if the two differ only where Tern does not look, or a build puts other work in the very same place. [A10601](A10601-work-hears-anothers-result.md)
+- A confirmed view goes back if no node that is left knew of it, and the sequencer is late or away. [N9](N9-a-confirmed-view-goes-back.md)
+- An HTTP update that is sent again takes a later place if no keeper of its note can be heard. [N10](N10-a-resent-update-takes-a-later-place.md)
+- In a secured cluster, the key of a Java task that was in doubt is `invalid` over HTTP and on a socket, though the task ran. [K10706](K10706-a-tasks-key-is-invalid-at-the-other-doors.md)
+- After a promoted region has left, its nodes say that they are ready, and their watches can go stale without ending. [E10511](E10511-a-region-that-has-left-keeps-its-sockets.md)
 - After a restore that takes back only some of a `SeasonBoard`'s actors, its quick ranks are off until its next count. [More](../game-parts.md)
-- Store nodes that retired before disk format 8 are told who replaced them only if they were founders. [KN10](KN10-unreleased-group-moves-forked-a-shard.md)
 - A field that was added before disk format 5 follows a change of its initial value, if a release of format 6 or 7 upgraded the cluster. [D113](D113-a-new-initial-value-changed-stored-actors.md)
 
 ### Security
@@ -35,7 +34,13 @@ Each of these is open, or fixed only in part. Its page says what is left.
 
 ### Crashes and hangs
 
-- A region of 137 machines of one core never came into service, under a storm of dials. [K9601](K9601-a-storm-of-dials-kept-a-region-out-of-service.md)
+- A large commit to a frozen PostgreSQL primary blocks its node's commits, even after a failover. [C11102](C11102-a-large-commit-to-a-frozen-primary-blocks-a-node.md)
+- While each commit of PostgreSQL takes over 1.5 s, no update gets a verdict. [C11104](C11104-commits-of-over-1500-ms-never-end.md)
+- A matchmaker that `tern restore-actor` gives tickets never matches again. [K10704](K10704-a-restored-matchmaker-never-matches-again.md)
+- `tern check` passes a build that lacks a service's provider, and the upgrade leaves a node down. [K10705](K10705-the-check-passes-a-build-that-lacks-a-service.md)
+- A task is listed as stuck if work in a loop or a helper captures a value that has changed, or after two kinds of harmless edit. [E11503](E11503-a-changed-value-strands-a-task.md), [E11504](E11504-a-harmless-deploy-strands-a-task.md)
+- A dropped constant can still strand a task, which is then listed. [K10703](K10703-a-dropped-constant-strands-calls.md)
+- A region of 137 machines of one core never came into service, under a storm of dials. The storm is mended, but that size has not been run again. [K9601](K9601-a-storm-of-dials-kept-a-region-out-of-service.md)
 - Going back a build can freeze an actor whose new field shares a collection. [U2008](U2008-going-back-froze-actors.md)
 - With one node down, the other two wait for it after a second power loss, if both restart together, or if both restart on disks that were full. [KN15](KN15-with-a-zone-down-a-second-machine-that.md), [S3101](S3101-two-full-disks-mended-in-turn-wait-for-the-absent.md)
 - Blocking work that fills the heap between waits, or on its own threads, ends node after node. Work that fills it quickly can end one now and then. [E221](E221-a-tasks-work-ended-node-after-node.md)
@@ -54,6 +59,11 @@ Each of these is open, or fixed only in part. Its page says what is left.
 
 ### Refused, late or doubtful answers
 
+- After a cut has healed, no verdict leaves a busy home until its standby has the whole log of the cut. [X10404](X10404-verdicts-stand-still-after-a-cut-has-healed.md)
+- A leaving region's kept results flood a thin link, and calls across it fail. [S10003](S10003-kept-results-flood-a-thin-link.md)
+- Once a presence gains an `@Added` parameter, every watch of it ends as invalid. [K10709](K10709-an-added-parameter-ends-every-presence.md)
+- With PostgreSQL's disk full, `/readyz` says 200 and sound hosts are blamed. [C11103](C11103-a-full-database-passes-for-sound.md)
+- A silent player's leave can be late when his shard moves. [C9401](C9401-players-left-late-among-half-a-million.md)
 - While a region of three is away, new names stop if one of the directory's four other members is down too. A one-region cluster's directory is not rebuilt in place. [More](../directory-members.md)
 - The full evening peak has never met its deadlines, and other aims of speed are missed. [KN19](KN19-the-target-load-has-never-met-its-deadlines.md), [KN29](KN29-after-a-failover-with-17-million-actors-on.md), [KN34](KN34-stated-aims-are-missed-2-times-the-last.md)
 - In a build with a `@Survives` method, a region whose standby and spare are both away, or both lack disk, sends nothing abroad, not even what restarted regions wait to hear from it. [T9001](T9001-verdicts-stop-while-standby-and-spare-lack-disk.md)
@@ -761,12 +771,12 @@ These are suspicions from reading, or places where nobody has looked.
 | [K1001](K1001-names-that-issuers-still-share.md) | Some names are still shared between issuers. | fixed |
 | [KN3](KN3-a-promotion-loses-the-ordinary-updates-that-were.md) | A promotion loses the ordinary updates that were not yet shipped. | a stated limit |
 | [KN4](KN4-a-region-that-loses-two-of-a-groups.md) | A region that loses two of a group's three disks must be declared lost and restored. | fixed |
-| [KN5](KN5-a-restore-finishes-no-task-that-had-begun.md) | A restore finishes no task that had begun. | **partly fixed** |
+| [KN5](KN5-a-restore-finishes-no-task-that-had-begun.md) | A restore finishes no task that had begun. | a stated limit |
 | [KN6](KN6-a-node-that-was-declared-gone-but-still.md) | A node that was declared gone but still runs can serve as a second group. | fixed |
 | [KN7](KN7-a-restore-into-a-new-cluster-fences-nothing.md) | A restore into a new cluster fences nothing. | a stated limit |
 | [KN8](KN8-an-update-that-is-not-deterministic-can-pass.md) | An update that is not deterministic can pass both the compiler and the test kit. | a stated limit |
 | [KN9](KN9-a-replaced-site-shows-old-views-until-it.md) | A replaced site shows old views until it hears of its promotion. | a stated limit |
-| [KN10](KN10-unreleased-group-moves-forked-a-shard.md) | Moving shards between store groups forked a shard. | **partly fixed** |
+| [KN10](KN10-unreleased-group-moves-forked-a-shard.md) | Moving shards between store groups forked a shard. | a stated limit |
 | [KN11](KN11-in-an-unsecured-cluster-anyone-who-reaches-terns.md) | In an unsecured cluster anyone who reaches Tern's port can pose as a node. | **open** |
 | [KN12](KN12-a-stolen-node-key-reads-and-changes-everything.md) | A stolen node key reads and changes everything and cannot be revoked singly, open connections are not checked again, a stolen token works until it expires or its key is retired. | **open** |
 | [KN13](KN13-a-flood-makes-bystanders-up-to-4-s.md) | A flood makes bystanders up to 4 s late before rate limits act. | **open** |
@@ -885,7 +895,7 @@ These are suspicions from reading, or places where nobody has looked.
 | [B8005](B8005-a-local-restore-picks-the-old-name.md) | `tern up --restore` picks the name of the backup's own cluster, and is refused. | fixed |
 | [E8001](E8001-a-query-that-had-succeeded-timed-out.md) | A query that had succeeded timed out in the next run. | fixed |
 | [E8002](E8002-work-that-was-not-awaited-was-forgotten.md) | Work that was not awaited was forgotten. | fixed |
-| [E8003](E8003-a-rejection-hid-a-bug.md) | A rejection hid a bug in its refund, or in its neighbour. | **partly fixed** |
+| [E8003](E8003-a-rejection-hid-a-bug.md) | A rejection hid a bug in its refund, or in its neighbour. | fixed |
 | [E8004](E8004-the-copy-of-a-result-answered-otherwise.md) | The copy of a result of work answered otherwise. | fixed |
 | [E8005](E8005-a-card-was-charged-at-every-retry.md) | Behind a generic helper, a card was charged at every retry. | fixed |
 | [E8006](E8006-a-rollout-dropped-confirmed-values.md) | A rollout dropped values that were confirmed after the count. | fixed |
@@ -916,12 +926,12 @@ These are suspicions from reading, or places where nobody has looked.
 | [B9401](B9401-a-restore-left-two-sleeping-tasks-half-done.md) | After a whole restore, two sleeping tasks stayed half done. | fixed |
 | [R9401](R9401-a-new-build-and-a-dead-region-waited-for-each-other.md) | A region that never came back from a stop for a new build could not be promoted. | fixed |
 | [R9501](R9501-giving-up-full-holders-dropped-marked-updates.md) | Giving up holders that lack disk dropped confirmed marked updates. | fixed |
-| [R9502](R9502-a-standby-alone-can-lack-a-shard-that-moved.md) | A standby that is read without its spare can lack a shard that has just moved. | **open** |
+| [R9502](R9502-a-standby-alone-can-lack-a-shard-that-moved.md) | A standby that is read without its spare can lack a shard that has just moved. | fixed |
 | [T9501](T9501-a-transport-test-raced-with-its-own-reader.md) | A transport test raced with its own reader. | fixed |
 | [P-21](P-21-a-first-read-is-refused-beside-a-flapping-link.md) | Beside a flapping link, the first read of an unused shared actor was refused. | **open** |
 | [E9501](E9501-a-run-that-diverged-did-logged-work-again.md) | A run that made other calls did logged work again. | fixed |
-| [T9601](T9601-a-test-kept-an-owner-of-a-lost-epoch.md) | A test kept an owner of a lost epoch, and expected no fork. | **open** |
-| [K9601](K9601-a-storm-of-dials-kept-a-region-out-of-service.md) | A storm of dials kept a region of 137 small machines out of service. | **open** |
+| [T9601](T9601-a-test-kept-an-owner-of-a-lost-epoch.md) | The owner of a lost epoch had its batches confirmed. | fixed |
+| [K9601](K9601-a-storm-of-dials-kept-a-region-out-of-service.md) | A storm of dials kept a region of 137 small machines out of service. | **partly fixed** |
 | [P-22](P-22-reads-are-refused-as-a-store-stalls-after-a-restart.md) | As a store stalled soon after a node's return, some tentative reads were refused. | **open** |
 
 ## 8. Found in `73e3d2378`, or since
@@ -930,7 +940,7 @@ These are suspicions from reading, or places where nobody has looked.
 | --- | --- | --- |
 | [A10601](A10601-work-hears-anothers-result.md) | One piece of blocking work was told another's result. | **partly fixed** |
 | [A10602](A10602-a-deadline-beat-an-answer-that-came-first.md) | A deadline beat an answer that came first. | fixed |
-| [A10603](A10603-an-erased-actor-returned-from-a-nested-backup.md) | An erased actor returned from a backup in a subfolder. | ??? showed backups lay in `backups/hourly` and `backups/daily`.  |
+| [A10603](A10603-an-erased-actor-returned-from-a-nested-backup.md) | An erased actor returned from a backup in a subfolder. | fixed |
 | [A10604](A10604-one-metric-took-away-all.md) | One metric of the game took away all of a node's. | fixed |
 | [A10605](A10605-a-remembered-token-stayed-refused.md) | A good token stayed refused once its key had new labels. | fixed |
 | [A10606](A10606-max-sockets-stopped-commands.md) | A node's `max_sockets` stopped the operator's commands. | fixed |
@@ -940,6 +950,9 @@ These are suspicions from reading, or places where nobody has looked.
 | [C10101](C10101-export-compared-amounts-as-text.md) | `tern export --where` compared amounts as text. | fixed |
 | [C10102](C10102-a-pooled-update-is-applied-after-a-later-one.md) | A pooled update was applied after a later one of its socket. | fixed |
 | [C11101](C11101-a-watch-stays-silent-after-a-second-restore.md) | After a second restore, open watches and followers stayed silent. | fixed |
+| [C11102](C11102-a-large-commit-to-a-frozen-primary-blocks-a-node.md) | A large commit to a frozen PostgreSQL primary blocks its node's commits for good. | **open** |
+| [C11103](C11103-a-full-database-passes-for-sound.md) | A full PostgreSQL passes for sound. | **open** |
+| [C11104](C11104-commits-of-over-1500-ms-never-end.md) | While each commit of PostgreSQL takes over 1.5 s, no update gets a verdict. | **open** |
 | [E10501](E10501-a-cleared-actor-rejected-every-task.md) | A cleared actor rejected every task. | fixed |
 | [E10502](E10502-a-task-that-slept-dropped-its-trade.md) | A task that had slept dropped its trade. | fixed |
 | [E10504](E10504-a-lazy-reminder-kept-an-absent-actor.md) | A lazy reminder kept an absent actor for ever. | fixed |
@@ -949,27 +962,51 @@ These are suspicions from reading, or places where nobody has looked.
 | [E10508](E10508-a-confirmed-task-was-in-doubt-when-repeated.md) | A confirmed task was in doubt when repeated. | fixed |
 | [E10509](E10509-sleepers-never-woke-behind-their-callers.md) | Sleepers never woke behind the tasks that awaited them. | fixed |
 | [E10510](E10510-a-trade-overtook-a-due-reset.md) | A trade overtook a reminder that was due. | fixed |
+| [E10511](E10511-a-region-that-has-left-keeps-its-sockets.md) | A promoted region that has left keeps its sockets, and says that it is ready. | **open** |
+| [E11501](E11501-an-upgrade-strands-a-retry.md) | An upgrade stranded each task that retried or polled. | fixed |
+| [E11503, E11502 and E11508](E11503-a-changed-value-strands-a-task.md) | A captured value that changed stranded a task. | **partly fixed** |
+| [E11504](E11504-a-harmless-deploy-strands-a-task.md) | Harmless deploys stranded sleeping tasks. | **partly fixed** |
+| [E11505](E11505-a-captured-table-is-read-on-the-loop.md) | A table that work captured was read whole on the loop. | fixed |
+| [E11507](E11507-an-erasure-denies-an-actor-of-tasks.md) | An erasure denied an actor that had had only tasks. | fixed |
+| [F1](F1-a-moved-shard-skipped-its-witness.md) | The commit that followed a moved shard could have no witness. | fixed |
+| [F2](F2-a-shard-in-two-groups-was-ignored.md) | A group that went back to before a move ignored the proof of it. | fixed |
+| [F3](F3-a-witness-crowded-out-journals.md) | In a grown store, a witness's batches could crowd out its neighbours' journals. | fixed |
 | [K10701](K10701-a-repeat-swaps-a-tasks-arguments.md) | A repeat swapped the arguments of a task that had begun. | fixed |
 | [K10702](K10702-an-overdue-reset-wiped-a-restored-actor.md) | An overdue lazy reset wiped a restored actor. | fixed |
 | [K10703](K10703-a-dropped-constant-strands-calls.md) | A dropped constant stranded sleepers and reminders. | **partly fixed** |
+| [K10704](K10704-a-restored-matchmaker-never-matches-again.md) | A restored matchmaker never matches again. | **open** |
+| [K10705](K10705-the-check-passes-a-build-that-lacks-a-service.md) | `tern check` passes a build that lacks a service. | **open** |
+| [K10706](K10706-a-tasks-key-is-invalid-at-the-other-doors.md) | A Java task's key is invalid over HTTP and on a socket. | **open** |
 | [K10707](K10707-a-lazy-reminder-slept-on-once-shared.md) | A lazy reminder slept on once its actor was shared. | fixed |
 | [K10708](K10708-the-check-misses-the-newest-task.md) | `tern check` missed the sleepers of the newest task. | fixed |
+| [K10709](K10709-an-added-parameter-ends-every-presence.md) | An added parameter ends every watch of a presence. | **open** |
 | [K10710](K10710-a-restore-undid-a-reset-from-before-the-backup.md) | `restore-actor` undid a reset from before the backup. | fixed |
+| [N10](N10-a-resent-update-takes-a-later-place.md) | An HTTP update that is sent again takes a later place. | **partly fixed** |
+| [N2](N2-two-cold-starts-passed-for-one.md) | Two cold starts at one position passed for one, once in a million. | fixed |
+| [N3](N3-a-late-witness-said-nothing.md) | A late witness said nothing of the batches that the store lacked. | fixed |
+| [N4](N4-a-region-that-was-away-for-64-epochs.md) | A region that was away for 64 epochs of a shard could no longer show its loss. | fixed |
 | [N5](N5-a-read-passes-for-work.md) | A run that diverged told its work the answer of a read. | fixed |
 | [N6](N6-a-handler-swallows-a-lack-of-memory.md) | A task's handler swallowed the error that should have stopped it. | fixed |
 | [N7](N7-beyond-its-sizes-a-view-showed-a-repeat-twice.md) | Beyond stated sizes, a view showed a repeat twice. | fixed |
 | [N8](N8-a-late-first-attempt-showed-twice-at-a-new-owner.md) | A first attempt that followed its retry to a new owner was shown twice. | fixed |
-| [O10201](O10201-a-promotion-dropped-the-tail-of-a-given-disk.md) | A promotion dropped the last updates of a disk that it was given. | ??? showed a cut-off region was killed just after an answer, and |
+| [N9](N9-a-confirmed-view-goes-back.md) | A confirmed view goes back. | **partly fixed** |
+| [O10201](O10201-a-promotion-dropped-the-tail-of-a-given-disk.md) | A promotion dropped the last updates of a disk that it was given. | fixed |
 | [O10202, E10503](O10202-an-erasure-dropped-a-sleeping-task.md) | An erasure dropped a sleeping task. | fixed |
-| [O10203](O10203-a-standbys-copy-left-out-what-it-held.md) | A standby's copy left out marked updates that it held. | ??? showed a region that was founded with three groups was destr |
-| [O10204](O10204-one-nodes-copy-passed-for-the-whole-standby.md) | One node's copy passed for the whole standby. | ??? showed a standby of two groups was spread over six nodes. th |
-| [O10205](O10205-the-fence-missed-a-region-that-joined-later.md) | The fence missed a region that had joined after the backup. | ??? showed `tern restore --fence-old-cluster` powered off the on |
-| [O10206](O10206-newer-had-a-restore-leave-out-stopped-disks.md) | With `--newer`, a restore left out the stopped disks. | ??? showed `tern restore --from monday --newer tuesday --from di |
+| [O10203](O10203-a-standbys-copy-left-out-what-it-held.md) | A standby's copy left out marked updates that it held. | fixed |
+| [O10204](O10204-one-nodes-copy-passed-for-the-whole-standby.md) | One node's copy passed for the whole standby. | fixed |
+| [O10205](O10205-the-fence-missed-a-region-that-joined-later.md) | The fence missed a region that had joined after the backup. | fixed |
+| [O10206](O10206-newer-had-a-restore-leave-out-stopped-disks.md) | With `--newer`, a restore left out the stopped disks. | fixed |
 | [O10207](O10207-a-restore-dropped-a-sleeper-unnamed.md) | A restore dropped an erased actor's sleeping task, and did not name it. | fixed |
-| [O10208](O10208-a-promotion-took-nothing-from-a-disk-with-a-snapshot.md) | A promotion took nothing from a disk that had caught up by a snapshot. | ??? showed the one disk that was left of a cut-off region had ca |
+| [O10208](O10208-a-promotion-took-nothing-from-a-disk-with-a-snapshot.md) | A promotion took nothing from a disk that had caught up by a snapshot. | fixed |
+| [O11201, O11202](O11201-an-erased-actor-returns-in-a-later-region.md) | An erased actor came back where a region had joined later. | fixed |
+| [O11203, O11206, O11208](O11203-a-restore-refunds-what-an-erased-actor-applied.md) | A restore refunded what an erased actor had applied, and dropped its dead letters. | fixed |
 | [O11204](O11204-an-overdue-reset-erased-a-restored-trade.md) | An overdue reset erased the part of a trade that a restore had run again. | fixed |
+| [O11205](O11205-a-restore-draws-again.md) | A whole restore gave tentative updates other random numbers and keys. | fixed |
+| [O11207](O11207-a-restore-admits-other-subjects.md) | A restore admitted a cluster that gave players other subjects. | fixed |
+| [O11209](O11209-an-erasure-goes-unlisted.md) | An erasure was not listed if a later one failed. | fixed |
 | [S10001](S10001-a-leave-wiped-a-new-shared-actor.md) | A leave wiped a new shared actor at its heir. | fixed |
 | [S10002](S10002-large-results-make-a-view-show-an-update-twice.md) | Large results made a tentative view show an update twice. | fixed |
+| [S10003](S10003-kept-results-flood-a-thin-link.md) | Kept results flood a thin link as their actors move. | **open** |
 | [V10301](V10301-two-letters-minted-one-key.md) | Two letters minted the same key. | fixed |
 | [V10302](V10302-a-clock-ahead-passed-a-shared-actors-reminder.md) | With a clock half a second off, updates passed a shared actor's reminder. | fixed |
 | [V10303](V10303-a-call-passed-reminders-after-a-trade.md) | After a trade's hold, a call ran before reminders that were due. | fixed |
@@ -979,6 +1016,7 @@ These are suspicions from reading, or places where nobody has looked.
 | [X10401](X10401-a-dead-gateways-players-shut-the-region-out.md) | A dead gateway's players shut the region out. | fixed |
 | [X10402](X10402-an-overloaded-lobby-serves-nothing.md) | An overloaded lobby served nothing, long after the surge. | fixed |
 | [X10403](X10403-dials-keep-a-restarted-region-out-of-service.md) | Dials keep a restarted region out of service. | fixed |
+| [X10404](X10404-verdicts-stand-still-after-a-cut-has-healed.md) | Verdicts stand still after a cut has healed. | **open** |
 
 ## Other names of the same bugs
 
