@@ -16,7 +16,7 @@ Wire 9, disk 9 and backup 8 are unreleased, and may still change. No data of the
 
 | what | page |
 | --- | --- |
-| Overdue reminders and expiry run before anything else reads an actor | [due-reminders.md](due-reminders.md) |
+| Overdue reminders and expiry run before anything else reads an actor | [turn-gate.md](turn-gate.md) |
 | A task that has begun is finished or listed, and a run ends by one rule | [begun-tasks.md](begun-tasks.md), [ends-of-runs.md](ends-of-runs.md) |
 | A task's log knows its first call and its work | [work-marks.md](work-marks.md) |
 | A restore or a promotion accounts for every copy that is left | [last-copies.md](last-copies.md) |
