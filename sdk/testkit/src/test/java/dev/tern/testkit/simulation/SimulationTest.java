@@ -25,6 +25,7 @@ final class SimulationTest {
       List.of(
           "host: SHARD_CRASHED",
           "host: CHECKSUM_MISMATCH",
+          "host: HANDOVER_OF_RESIDENT",
           "host: RESULTS_MISSING",
           "host: OUTCOME_OUTDATED",
           "host: CALL_OLD_BY_CLOCK",

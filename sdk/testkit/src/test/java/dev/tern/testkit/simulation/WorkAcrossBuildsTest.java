@@ -171,8 +171,9 @@ final class WorkAcrossBuildsTest {
           }
         };
         var view = %s;
-        """;
-    String loop = loop(store.formatted(captured), "item, view");
+        """
+            .formatted(captured);
+    String loop = loop(store, "item, view");
 
     deploy(loop, loop);
 
