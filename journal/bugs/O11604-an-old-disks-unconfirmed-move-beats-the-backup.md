@@ -1,0 +1,13 @@
+# O11604. An old disk's unconfirmed move beats any number of later updates
+
+**Open.**
+
+**Found by** a test of the operator's tools from outside.
+
+**Showed** A store's leader logged some handovers while its followers were cut off, and was killed. Those moves never happened. Each actor then confirmed 10 updates, and was backed up. A restore of that backup with the old disk took 4 of 60 actors back by those 10 versions, and exited with 0. It showed in one run of three.
+
+**Cause** `BackedUpState.isLaterThan` compares `BY_MOVES` first, and the tail's `MOVING` row has a generation that was never committed. `RestoreDecision.latest` believes it too. So there is no bound on what is lost, however old the disk is.
+
+**Left to try** No fix was tried. As for [O11603](O11603-an-old-disks-unconfirmed-tail-beats-the-backup.md), save each shard's epoch in a stopped backup. Within one site and cold start, let the higher epoch win before the generation and the version, and ignore the sightings of the lower one. A fix that only changes the comparison of versions leaves this bug.
+
+**Test** None yet.
