@@ -8,6 +8,6 @@
 
 **Cause** `BackedUpState.isLaterThan` compares `BY_MOVES` first, and the tail's `MOVING` row has a generation that was never committed. `RestoreDecision.latest` believes it too. So there is no bound on what is lost, however old the disk is.
 
-**Left to try** No fix was tried. As for [O11603](O11603-an-old-disks-unconfirmed-tail-beats-the-backup.md), save each shard's epoch in a stopped backup. Within one site and cold start, let the higher epoch win before the generation and the version, and ignore the sightings of the lower one. A fix that only changes the comparison of versions leaves this bug.
+**Left to try** No fix was tried. As for O11603, order the two sources before their generations and versions, and ignore the sightings of the older one. The shard's epoch could do that within one site and cold start, but a stopped backup does not record it, and a tail may hold fences that raise it. So record each group's Raft term in every backup. A fix that only changes the comparison of versions leaves this bug. Until then, leave out the disk of a node that has been down or cut off since before the last backup.
 
 **Test** None yet.
