@@ -17,6 +17,16 @@ Five ways of restoring or promoting a lost region dropped updates that the opera
 
 Missing shards have a flag of their own. `--without-backup` and `--accept-data-loss` are given in most restores from disks anyway, and would have hidden them.
 
+## Proof that a copy reaches the standby's end
+
+A copy with every shard may still be of a replica that was behind, or be from before the loss ([O11601](bugs/O11601-a-lagging-replica-passed-for-the-standby.md)). So each shard needs one of two proofs.
+
+1. **The seal.** `tern lose` seals the standby between the fence and the loss, and the guest store runs until then. A replica with the seal has all that came before it, so one node is enough. A seal before the fence could stop a region that then comes back.
+   It proves nothing if a promotion had begun, since that adds entries after its seal.
+2. **Most of the group's replicas, after the loss.** A node writes `region-lost` into a guest's folder once it knows of the loss. The furthest log among most such replicas has all that was committed.
+
+The restore does not ask the standby, since a lost region's guest stores have ended, and may have no majority to answer with.
+
 ## When a tail is safe
 
 The tail is what lies beyond the last entry that is proved committed. A backup always takes it. To ship it always would be wrong in three ways.
@@ -40,5 +50,4 @@ What is left behind is a shortfall if it has a commit. Whether that was confirme
 ## Limits
 
 - An old copy of a disk from within the last term passes for a sound member. With a deposed leader's disk beside it, in a store of several groups, that leader's tail would be taken.
-- A copy of the standby that was taken long before the loss, in the same term, passes for the last.
 - A disk that ends before the standby does is compared by its cold starts alone. A deposed leader's entries on it count as superseded.

@@ -48,7 +48,8 @@ public record DiskContents(
         List.of(),
         manifest.unshipped().contains(region)
             ? null
-            : new StoppedStore.StandbyCopy(saved.regionSince(), saved.term()));
+            : new StoppedStore.StandbyCopy(
+                saved.regionSince(), saved.term(), List.of(), List.of()));
   }
 
   /** The shards that are missing or cut short. */
@@ -62,7 +63,13 @@ public record DiskContents(
     return new DiskContents(
         in.readList(Input::readVarInt),
         in.readList(Input::readVarInt),
-        in.readBoolean() ? new StoppedStore.StandbyCopy(in.readVarLong(), in.readVarLong()) : null);
+        in.readBoolean()
+            ? new StoppedStore.StandbyCopy(
+                in.readVarLong(),
+                in.readVarLong(),
+                in.readList(Input::readVarInt),
+                in.readList(Input::readVarInt))
+            : null);
   }
 
   void write(Output out) {
@@ -70,6 +77,8 @@ public record DiskContents(
     out.writeList(cutShort, (shard, to) -> to.writeVarLong(shard)).writeBoolean(standby != null);
     if (standby != null) {
       out.writeVarLong(standby.since()).writeVarLong(standby.term());
+      out.writeList(standby.sealed(), (shard, to) -> to.writeVarLong(shard));
+      out.writeList(standby.complete(), (shard, to) -> to.writeVarLong(shard));
     }
   }
 }

@@ -31,7 +31,7 @@ public final class LostRegions {
                   topology.regions().stream().filter(it -> it.name().equals(name)).toList();
               if (!named.isEmpty() && named.getLast().standing().lost()) {
                 return named.getLast().standing() == Topology.Standing.FENCING
-                    ? fenceAndLose(envoy, fence, topology, named.getLast())
+                    ? fenceAndLose(envoy, fence, sites, topology, named.getLast())
                     : completedFuture(topology);
               }
               Topology.Region region = member(topology, name);
@@ -52,7 +52,7 @@ public final class LostRegions {
                         if (possible) {
                           throw promoteInstead(topology, region);
                         }
-                        return fenceAndLose(envoy, fence, topology, region);
+                        return fenceAndLose(envoy, fence, sites, topology, region);
                       });
             });
   }
@@ -64,7 +64,11 @@ public final class LostRegions {
   }
 
   private static CompletableFuture<Topology> fenceAndLose(
-      RecoveryClient envoy, RegionFence fence, Topology topology, Topology.Region region) {
+      RecoveryClient envoy,
+      RegionFence fence,
+      StandbySites sites,
+      Topology topology,
+      Topology.Region region) {
     return SiteGuard.alive(envoy, topology, topology.runningOn(topology.siteOf(region).name()))
         .thenCompose(
             alive -> {
@@ -76,6 +80,8 @@ public final class LostRegions {
               return new Fencing(envoy, fence, topology, region)
                   .run(() -> envoy.amend(latest -> shun(latest, region)));
             })
+        .thenCompose(_ -> latest(envoy))
+        .thenCompose(fenced -> StandbySeal.attempt(envoy, sites, fenced, region.id()))
         .thenCompose(_ -> envoy.amend(latest -> lose(latest, region.id())));
   }
 

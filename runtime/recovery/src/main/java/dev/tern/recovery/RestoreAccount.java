@@ -8,14 +8,15 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
  * Accounts for each shard of the lost regions' last copies: their standbys, and their own stopped
  * disks. Those are later than any backup, and no restore can add to one that has ended. So each
- * shard must be in a copy that is used, or be given up by name. It reads nothing and changes
- * nothing.
+ * shard must be in a copy that is used, or be given up by name. A copy of a standby must be proved
+ * to reach as far as the standby does. It reads nothing and changes nothing.
  */
 public final class RestoreAccount {
   /** What an operator may give up. */
@@ -61,6 +62,8 @@ public final class RestoreAccount {
       List<StoppedSource> copies = own.stream().filter(it -> isLastStandby(it, plan)).toList();
       if (gapsIn(copies) > 0) {
         found.add(unreadStandby(topology, lost, copies.isEmpty() ? 0 : gapsIn(copies)));
+      } else if (unprovedIn(copies, plan) > 0) {
+        found.add(unprovedStandby(lost, copies));
       }
     }
     // What a standby's copy lacks has been asked about above.
@@ -81,6 +84,39 @@ public final class RestoreAccount {
     return gaps.size();
   }
 
+  /** How many shards none of these copies is proved to hold as the standby last did. */
+  private static int unprovedIn(List<StoppedSource> copies, Standby plan) {
+    Set<Integer> proved = new HashSet<>();
+    for (StoppedSource source : copies) {
+      StoppedStore.StandbyCopy copy = Objects.requireNonNull(source.disks().standby());
+      Set<Integer> last = new HashSet<>(copy.complete());
+      // A promotion adds the spare's entries after its seal.
+      if (plan.phase() != Standby.Phase.PROMOTING) {
+        last.addAll(copy.sealed());
+      }
+      last.removeAll(source.disks().gaps());
+      proved.addAll(last);
+    }
+    return Limits.SHARDS - proved.size();
+  }
+
+  private static String unprovedStandby(Topology.Region lost, List<StoppedSource> copies) {
+    return "The copies of the standby of %s in %s may end before it does, in %d of the shards: they were taken before 'tern lose', or from a node that was behind, or that command did not reach the standby. Save it again with 'tern backup --stopped NODE.toml --guest %s', from a node that ran during 'tern lose', and add that with --from. If that is refused too, name most of each group's nodes in one such command. Each must have run since the loss. If that cannot be done, add a new copy from every node that is left, and give up anything later with --without-standby."
+        .formatted(
+            lost.name(),
+            copies.stream().map(StoppedSource::path).toList(),
+            unprovedIn(copies, lost.standby()),
+            folderOf(lost));
+  }
+
+  private static String folderOf(Topology.Region lost) {
+    Standby plan = lost.standby();
+    return "guest-%d-site-%s"
+        .formatted(
+            lost.id(),
+            plan.region() == 0 ? "..." : (plan.siteTerm() + 1) + "-since-" + plan.regionSince());
+  }
+
   /**
    * A standby that its region has given up keeps its copy, and the term in which it was last fed.
    */
@@ -92,12 +128,11 @@ public final class RestoreAccount {
 
   private static String unreadStandby(Topology topology, Topology.Region lost, int lacking) {
     Standby plan = lost.standby();
-    return "%s had a standby%s, which is later than any backup%s. Stop a store node there for each of its groups, save them with 'tern backup --stopped NODE.toml --stopped ... --guest guest-%d-site-%s', and add that with --from. If it is destroyed, or was never filled, repeat the command with --without-standby."
+    return "%s had a standby%s, which is later than any backup%s. Stop a store node there for each of its groups, save them with 'tern backup --stopped NODE.toml --stopped ... --guest %s', and add that with --from. If it is destroyed, or was never filled, repeat the command with --without-standby."
         .formatted(
             lost.name(),
             topology.region(plan.region()) instanceof Topology.Region it ? " in " + it.name() : "",
             lacking == 0 ? "" : ", and the copies of it lack " + lacking + " of the shards",
-            lost.id(),
-            plan.region() == 0 ? "..." : (plan.siteTerm() + 1) + "-since-" + plan.regionSince());
+            folderOf(lost));
   }
 }

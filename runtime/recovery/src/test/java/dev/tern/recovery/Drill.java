@@ -74,7 +74,7 @@ final class Drill {
   private final Map<String, SimRegion> regions = new LinkedHashMap<>();
   private final Map<String, SimClient> clients = new LinkedHashMap<>();
   private final Set<String> givenUp = new HashSet<>();
-  private final RecoveryClient envoy;
+  final RecoveryClient envoy;
 
   /** While this is set, the directory's replicas lag, and tell of this topology. */
   @Nullable Topology staleTopology;

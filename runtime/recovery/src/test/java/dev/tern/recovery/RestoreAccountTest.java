@@ -3,23 +3,34 @@ package dev.tern.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tern.core.Limits;
 import dev.tern.core.directory.Standby;
 import dev.tern.core.directory.Topology;
+import dev.tern.core.port.Address;
+import dev.tern.core.port.Result;
+import dev.tern.core.standby.StandbyLink;
+import dev.tern.core.standby.StandbyRequest;
 import dev.tern.core.store.StoppedStore;
 import dev.tern.core.store.Store;
 import dev.tern.testkit.probe.SingleProbeRef;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A restore uses each of a lost region's last copies, or refuses until it is given up by name. */
 final class RestoreAccountTest {
+  private static final List<Integer> ALL = IntStream.range(0, Limits.SHARDS).boxed().toList();
+
   private final Drill drill = new Drill(1, "tern", 0, "east", "west", "south");
 
   @TempDir Path parent;
@@ -96,9 +107,9 @@ final class RestoreAccountTest {
     append(2);
     StoppedStore all = disks();
     Standby plan = west().standby();
-    var current = new StoppedStore.StandbyCopy(plan.regionSince(), plan.term());
-    var earlier = new StoppedStore.StandbyCopy(plan.regionSince(), plan.term() - 1);
-    var former = new StoppedStore.StandbyCopy(plan.regionSince() - 1, plan.term());
+    var current = sealed(plan.regionSince(), plan.term());
+    var earlier = sealed(plan.regionSince(), plan.term() - 1);
+    var former = sealed(plan.regionSince() - 1, plan.term());
     BackupFolder upper = save(new Partial(all, it -> it >= 512, current));
     BackupFolder lower = saveWithoutItsSystemShard(new Partial(all, it -> it < 512, current), last);
     lose();
@@ -113,6 +124,90 @@ final class RestoreAccountTest {
     drill.restoreUnordered("east", last, upper, lower);
 
     assertThat(readInEast()).containsExactly(1L, 2L, 9L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aStandbyCountsOnlyOnceItsCopiesAreProvedToReachItsEnd(boolean bySeal) {
+    drill.turnStandbysOn();
+    drill.readsStandbys = true;
+    append(1);
+    BackupFolder last = drill.backUp(newFolder().path());
+    Standby plan = west().standby();
+    BackupFolder lagging = save(new Partial(disks(), _ -> true, copy(plan, List.of(), List.of())));
+    append(2);
+    BackupFolder upper =
+        save(new Partial(disks(), it -> it >= 512, sealed(plan.regionSince(), plan.term())));
+    var proof = bySeal ? copy(plan, ALL, List.of()) : copy(plan, List.of(), ALL);
+    BackupFolder proved = save(new Partial(disks(), _ -> true, proof));
+    lose();
+    Topology before = topology();
+
+    assertThatThrownBy(() -> drill.restoreUnordered("east", last, lagging))
+        .hasMessageContainingAll(
+            "in 1024 of the shards", "--without-standby", "Nothing was changed");
+    assertThatThrownBy(() -> drill.restoreUnordered("east", last, lagging, upper))
+        .hasMessageContaining("in 512 of the shards");
+    assertThat(topology()).isEqualTo(before);
+    drill.restoreUnordered("east", last, lagging, proved);
+
+    assertThat(readInEast()).containsExactly(1L, 2L, 9L);
+  }
+
+  @Test
+  void aLossSealsTheStandbyOnceTheRegionIsFenced() {
+    drill.turnStandbysOn();
+    drill.region("west").destroy();
+    drill.world.runForMs(5000);
+    Topology.Region west = west();
+    List<String> seals = new ArrayList<>();
+    StandbySites sites =
+        new StandbySites() {
+          @Override
+          public StandbyLink link(Topology topology, Topology.Region region) {
+            return (holder, group, request, done) -> {
+              boolean seal = request instanceof StandbyRequest.Seal;
+              if (seal) {
+                seals.add(
+                    holder
+                        + " "
+                        + group
+                        + " "
+                        + topology().is(west.id(), Topology.Standing.FENCING));
+              }
+              // The first finds no leader, and the standby is not fit for a promotion.
+              done.accept(new Result.Failed<>("no", !seal || seals.size() > 1));
+            };
+          }
+
+          @Override
+          public List<Address> seeds(Topology topology, Topology.Region region) {
+            return List.of();
+          }
+        };
+
+    drill.await(LostRegions.declare(drill.envoy, "west", drill::powerOff, sites, Leftovers.NONE));
+
+    assertThat(seals)
+        .hasSize(west.standby().allGroups() + 1)
+        .containsOnly(
+            IntStream.range(0, west.standby().allGroups())
+                .mapToObj(it -> west.standby().region() + " " + it + " true")
+                .toArray(String[]::new));
+    assertThat(topology().is(west.id(), Topology.Standing.LOST)).isTrue();
+  }
+
+  @Test
+  void theStepsThatSaveAPromotedRegionsDisksNameItsGuestStore() {
+    drill.turnStandbysOn();
+    Topology.Region atHome = west();
+    drill.promote("west");
+
+    assertThat(Leftovers.refusal(atHome, List.of(0))).hasMessageContaining("NODE.toml --to");
+    assertThat(Leftovers.refusal(LostRegions.member(topology(), "west"), List.of(0)))
+        .hasMessageContaining(
+            "NODE.toml --guest guest-%d-site-1-since-%d --to"
+                .formatted(atHome.id(), atHome.standby().regionSince()));
   }
 
   @Test
@@ -155,6 +250,15 @@ final class RestoreAccountTest {
 
     assertThat(next.cluster.directory().topology().awaitsBackup()).isTrue();
     assertThat(drill.cluster.nodes()).allMatch(it -> it.process().alive());
+  }
+
+  private static StoppedStore.StandbyCopy sealed(long since, long term) {
+    return new StoppedStore.StandbyCopy(since, term, ALL, List.of());
+  }
+
+  private static StoppedStore.StandbyCopy copy(
+      Standby plan, List<Integer> sealed, List<Integer> complete) {
+    return new StoppedStore.StandbyCopy(plan.regionSince(), plan.term(), sealed, complete);
   }
 
   private void append(long tag) {

@@ -30,6 +30,8 @@ final class GuestNode {
   /** Marks a folder that has served, and so may have updates that no other has. */
   private static final String PROMOTED = "promoted";
 
+  private static final String OUTLIVED = "region-lost";
+
   private final Path folder;
   private final Transport transport;
   private final GuestHosting hosting;
@@ -48,6 +50,18 @@ final class GuestNode {
 
   static boolean hasServed(Path folder) {
     return Files.exists(folder.resolve(PROMOTED));
+  }
+
+  /** Whether the folder's region was lost and fenced, so that no copy of it is from before that. */
+  static boolean hasOutlived(Path folder) {
+    return Files.exists(folder.resolve(OUTLIVED));
+  }
+
+  static void noteOutlived(Path folder) throws IOException {
+    if (!hasOutlived(folder)) {
+      Files.createFile(folder.resolve(OUTLIVED));
+      DurableFolders.sync(folder);
+    }
   }
 
   /**

@@ -345,9 +345,11 @@ final class GuestStores implements GuestDesk, AutoCloseable {
       if (lingers) {
         lingersSinceNanos.putIfAbsent(promoted, System.nanoTime());
       }
+      // A loss seals the standby once the region is fenced.
+      boolean awaitsSeal = of.standing() == Topology.Standing.FENCING && plan.region() == region;
       if (plan.site() == region && (!of.standing().gone() || lingers)) {
         wanted.put(promoted, of);
-      } else if (!of.standing().gone() && plan.since(region) != 0) {
+      } else if ((!of.standing().gone() || awaitsSeal) && plan.since(region) != 0) {
         wanted.put(GuestId.at(region, of.id(), plan), of);
       }
     }
@@ -357,6 +359,7 @@ final class GuestStores implements GuestDesk, AutoCloseable {
   /** Deletes the copies that a later plan has given up. A topology may be older than a folder. */
   private void sweep(Topology now) throws IOException {
     List<String> lastCopies = new ArrayList<>();
+    List<Path> outlived = new ArrayList<>();
     for (Path folder : DurableFolders.list(root)) {
       if (folder.toString().endsWith(".old")) {
         DurableFolders.delete(folder);
@@ -366,6 +369,9 @@ final class GuestStores implements GuestDesk, AutoCloseable {
           && of.standby().revision() >= id.since()) {
         if (mayBeLastCopy(folder, of)) {
           lastCopies.add(folder.toString());
+          if (of.standing().lost() && of.standing() != Topology.Standing.FENCING) {
+            outlived.add(folder);
+          }
         } else if (isSuperseded(id, of)) {
           LOG.info("Deleting {}, which {} no longer needs", folder, of.name());
           AtomicFolders.delete(folder);
@@ -373,6 +379,9 @@ final class GuestStores implements GuestDesk, AutoCloseable {
       }
     }
     kept = List.copyOf(lastCopies);
+    for (Path folder : outlived) {
+      GuestNode.noteOutlived(folder);
+    }
   }
 
   /** No restore can tell that it was given all that a lost region's standby or spare holds. */

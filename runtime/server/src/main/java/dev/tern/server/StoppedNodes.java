@@ -113,7 +113,8 @@ public final class StoppedNodes implements AutoCloseable {
       NodeConfig node = each.getValue();
       Address address =
           new Address(found.region(), node.network().host(), node.network().port(), 0);
-      found.nodes().add(new StoppedReplicas.Node(address, each.getKey()));
+      boolean outlived = GuestNode.hasOutlived(each.getKey().resolve(".."));
+      found.nodes().add(new StoppedReplicas.Node(address, each.getKey(), outlived));
     }
     return found;
   }

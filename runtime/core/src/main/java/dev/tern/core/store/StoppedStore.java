@@ -24,8 +24,10 @@ public interface StoppedStore extends AutoCloseable {
    *
    * @param since the revision of the region's plan in which its holder was chosen
    * @param term the earliest under which any of its groups was last shipped to
+   * @param sealed the shards whose groups had been sealed, and so took nothing more from the region
+   * @param complete those read from most of their groups' replicas, after the region was lost
    */
-  record StandbyCopy(long since, long term) {}
+  record StandbyCopy(long since, long term, List<Integer> sealed, List<Integer> complete) {}
 
   /** All that a shard holds, as of one instant. It blocks. */
   List<Store.Entry> entries(int shard);

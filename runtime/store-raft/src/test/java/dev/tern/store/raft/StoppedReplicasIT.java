@@ -71,7 +71,9 @@ class StoppedReplicasIT {
     return new StoppedReplicas(
         StoreIdentity.onDisk(first).orElseThrow(),
         settings(stopped.getFirst(), stopped),
-        stopped.stream().map(it -> new StoppedReplicas.Node(it.address(), rig.folder(it))).toList(),
+        stopped.stream()
+            .map(it -> new StoppedReplicas.Node(it.address(), rig.folder(it), false))
+            .toList(),
         Files.createDirectory(first.resolveSibling("scratch")),
         progress);
   }

@@ -49,7 +49,7 @@ public final class RestoreOptions {
   @Option(
       names = "--without-standby",
       description =
-          "Go on though the backups lack a lost region's standby, or some of its groups, since those are destroyed or were never filled.")
+          "Go on though the backups lack a lost region's standby, some of its groups, or its end, since those are destroyed or were never filled. Copies that are given are still used.")
   boolean withoutStandby;
 
   @Option(

@@ -130,6 +130,13 @@ record LastCopiesJudge(
   private void restore(DiskContents own) throws IOException {
     World world = cluster.world;
     List<StoreMachine> nodes = holders.standby.machines;
+    await(() -> new LeftoverShipping(holders.plan(), holders.link(), _ -> List.of()).emptySpare());
+    if (world.chance(0.5)) {
+      for (int group = 0; group < holders.plan().allGroups(); group++) {
+        int sealed = group;
+        await(() -> headerOf(holders.plan().region(), sealed, new StandbyRequest.Seal()));
+      }
+    }
     boolean whole = world.chance(0.5);
     LeftDisks disks = new LeftDisks(cluster, whole ? nodes : List.of(cluster.any(nodes)));
     disks.dropReplicas(whole ? 0 : 0.3);
@@ -150,7 +157,9 @@ record LastCopiesJudge(
     if (RestoreAccount.objections(holders.topology(), lost, sources, Set.of()).isEmpty()) {
       world.count("copies: a restore went on");
       requireKept(
-          confirmedBy(settledNanos), copied, "a copy of the standby that a restore took for whole");
+          confirmedBy(Math.max(settledNanos, holders.storedAsOfNanos())),
+          copied,
+          "a copy of the standby that a restore took for whole");
     } else {
       world.count("copies: a restore was refused");
       require(
@@ -221,21 +230,21 @@ record LastCopiesJudge(
         plan.hasSpare() ? List.of(plan.region(), plan.spare()) : List.of(plan.region())) {
       for (int group = 0; group < plan.allGroups(); group++) {
         int asked = group;
-        all.add(await(() -> headerOf(holder, asked)));
+        // The answer to an Ask may not show all that is settled.
+        all.add(await(() -> headerOf(holder, asked, new StandbyRequest.ReadTail(0))));
       }
     }
     return all;
   }
 
-  private CompletableFuture<StandbyHeader> headerOf(int holder, int group) {
+  private CompletableFuture<StandbyHeader> headerOf(int holder, int group, StandbyRequest request) {
     CompletableFuture<StandbyHeader> header = new CompletableFuture<>();
     holders
         .link()
         .request(
             holder,
             group,
-            // The answer to an Ask may not show all that is settled.
-            new StandbyRequest.ReadTail(0),
+            request,
             result -> {
               if (result instanceof Result.Ok<StandbyReply>(StandbyReply it)) {
                 header.complete(it.header());

@@ -55,7 +55,7 @@ final class LeftDisks {
     for (StoreMachine machine : machines) {
       nodes.add(
           new StoppedReplicas.Node(
-              machine.self.address(), machine.disk.copy().mount().resolve("store")));
+              machine.self.address(), machine.disk.copy().mount().resolve("store"), true));
     }
   }
 

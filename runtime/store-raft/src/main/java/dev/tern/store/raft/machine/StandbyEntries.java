@@ -161,6 +161,11 @@ public final class StandbyEntries {
     return StandbyReply.read(new Input(reply)).header();
   }
 
+  /** Whether the group takes nothing more from its region. */
+  public static boolean isSealed(TableMachine machine) throws IOException {
+    return machine.read(StandbyRows::isSealed);
+  }
+
   public static boolean isStandby(TableMachine machine) throws IOException {
     return machine.read(StandbyRows::roleOf) == StandbyHeader.Role.STANDBY;
   }

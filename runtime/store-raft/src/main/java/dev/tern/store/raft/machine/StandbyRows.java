@@ -62,6 +62,11 @@ final class StandbyRows implements StandbyGroup.Rows {
         : null;
   }
 
+  static boolean isSealed(Tables tables) throws IOException {
+    return PrivateRows.read(HEADER, tables) instanceof Input row
+        && StandbyHeader.read(row).sealed();
+  }
+
   /**
    * No entry up to this position is held, now or later. It is 0 in a store that was never a guest.
    */

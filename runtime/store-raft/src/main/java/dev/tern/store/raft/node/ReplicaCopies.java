@@ -50,6 +50,7 @@ final class ReplicaCopies implements AutoCloseable {
       throws IOException {
     Map<StoppedReplica, Path> found = new LinkedHashMap<>();
     List<StoppedReplica> inPlace = new ArrayList<>();
+    List<StoppedReplica> afterLoss = new ArrayList<>();
     for (StoppedReplicas.Node node : nodes) {
       Path place = new StoreFolder(node.folder()).of(group);
       for (Path folder : replicasIn(place)) {
@@ -58,6 +59,9 @@ final class ReplicaCopies implements AutoCloseable {
         found.put(replica, folder);
         if (folder.equals(place)) {
           inPlace.add(replica);
+          if (node.outlivedRegion()) {
+            afterLoss.add(replica);
+          }
         }
       }
     }
@@ -70,7 +74,8 @@ final class ReplicaCopies implements AutoCloseable {
     return new StoppedGroup(
         replicas,
         histories,
-        histories.size() == 1 && histories.getFirst().isFurthestOfMost(inPlace));
+        histories.size() == 1 && histories.getFirst().isFurthestOfMost(inPlace),
+        histories.size() == 1 && histories.getFirst().isFurthestOfMost(afterLoss));
   }
 
   private static String describe(StoppedReplica replica) {

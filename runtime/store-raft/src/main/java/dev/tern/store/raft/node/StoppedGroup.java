@@ -9,6 +9,10 @@ import java.util.List;
  * @param replicas every one that they hold or have kept aside
  * @param histories those that hold something which no other does, the furthest first
  * @param holdsAllCommitted whether the first of those is proved to lack nothing that was committed
+ * @param isFinal whether that is proved by nodes that had outlived the region, so that no more was
  */
 record StoppedGroup(
-    List<StoppedReplica> replicas, List<StoppedReplica> histories, boolean holdsAllCommitted) {}
+    List<StoppedReplica> replicas,
+    List<StoppedReplica> histories,
+    boolean holdsAllCommitted,
+    boolean isFinal) {}

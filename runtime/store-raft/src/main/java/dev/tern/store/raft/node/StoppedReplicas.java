@@ -1,5 +1,6 @@
 package dev.tern.store.raft.node;
 
+import dev.tern.core.Limits;
 import dev.tern.core.port.Address;
 import dev.tern.core.store.StoppedStore;
 import dev.tern.core.store.Store;
@@ -16,20 +17,31 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The best copies of each of a region's groups that some stopped nodes hold, or have kept aside.
  */
 public final class StoppedReplicas implements StoppedStore {
-  /** A stopped node, and the folder of its store. */
-  public record Node(Address address, Path folder) {}
+  /**
+   * A stopped node, and the folder of its store.
+   *
+   * @param outlivedRegion whether that is a guest store whose region the node knew to be lost
+   */
+  public record Node(Address address, Path folder, boolean outlivedRegion) {}
 
   /** One history of a group, and how each shard stands in it. */
   private record History(
-      int group, TableMachine machine, List<ShardCustody> shards, boolean cutShort) {
+      int group,
+      TableMachine machine,
+      List<ShardCustody> shards,
+      boolean cutShort,
+      boolean sealed,
+      boolean isFinal) {
     ShardCustody.Phase phaseOf(int shard) {
       return shards.get(shard).phase();
     }
@@ -41,7 +53,9 @@ public final class StoppedReplicas implements StoppedStore {
   /** The latest group first, and the best history of each. */
   private final List<History> histories = new ArrayList<>();
 
-  private @Nullable StandbyCopy standby;
+  /** The term of each group that is a standby's. */
+  private final List<Long> standbyTerms = new ArrayList<>();
+
   private boolean hasUnfilledGroup;
 
   /**
@@ -111,17 +125,15 @@ public final class StoppedReplicas implements StoppedStore {
         progress.accept(GroupView.nameOf(group) + " is a spare's, or was still being filled.");
         continue;
       }
+      boolean sealed = StandbyEntries.isSealed(machine);
       if (StandbyEntries.isStandby(machine)) {
-        noteStandby(StandbyEntries.applyAllHeld(machine).term());
+        standbyTerms.add(StandbyEntries.applyAllHeld(machine).term());
       }
-      replayed.add(new History(group, machine, ShardCustody.allOf(machine), cutShort));
+      replayed.add(
+          new History(
+              group, machine, ShardCustody.allOf(machine), cutShort, sealed, found.isFinal()));
     }
     return replayed;
-  }
-
-  private void noteStandby(long term) {
-    long since = GuestId.parse(store.fixed().founders().getFirst().name()).orElseThrow().since();
-    standby = new StandbyCopy(since, standby == null ? term : Math.min(term, standby.term()));
   }
 
   @Override
@@ -155,7 +167,31 @@ public final class StoppedReplicas implements StoppedStore {
 
   @Override
   public @Nullable StandbyCopy standby() {
-    return standby;
+    if (standbyTerms.isEmpty()) {
+      return null;
+    }
+    return new StandbyCopy(
+        GuestId.parse(store.fixed().founders().getFirst().name()).orElseThrow().since(),
+        Collections.min(standbyTerms),
+        shardsIn(History::sealed),
+        shardsIn(History::isFinal));
+  }
+
+  /** Those whose group passes a test, as does any group that they were on their way to. */
+  private List<Integer> shardsIn(Predicate<History> test) {
+    List<Integer> shards = new ArrayList<>();
+    for (int shard = 0; shard < Limits.SHARDS; shard++) {
+      List<History> whole = holdersOf(shard);
+      if (whole.isEmpty() || !test.test(whole.getFirst())) {
+        continue;
+      }
+      ShardCustody custody = whole.getFirst().shards().get(shard);
+      if (custody.phase() == ShardCustody.Phase.HELD
+          || histories.stream().anyMatch(it -> it.group() == custody.peer() && test.test(it))) {
+        shards.add(shard);
+      }
+    }
+    return shards;
   }
 
   /** The rows that a move has left behind are no rival of the group that has taken the shard. */

@@ -1,0 +1,38 @@
+package dev.tern.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junitpioneer.jupiter.ExpectedToFail;
+import dev.tern.testkit.probe.SingleProbeRef;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A deposed leader's disk has a tail whose versions its region used again for other updates. */
+final class UnconfirmedTailTest {
+  @Test
+  @ExpectedToFail("O11603")
+  void itDoesNotReplaceWhatTheLastBackupHolds(@TempDir Path parent) {
+    // A twin of the same seed stands in for that leader.
+    Drill twin = new Drill(1, "tern", 0, "east", "west", "south");
+    List.of(1L, 7L, 8L).forEach(tag -> append(twin, "west", tag));
+    BackupFolder disk = new BackupFolder(parent.resolve("disk"));
+    StoppedBackup.take(twin.region("west").store().asStopped(), "tern", Instant.EPOCH, disk);
+    Drill drill = new Drill(1, "tern", 0, "east", "west", "south");
+    List.of(1L, 2L).forEach(tag -> append(drill, "west", tag));
+    BackupFolder last = drill.backUp(parent.resolve("last"));
+    drill.region("west").destroy();
+    drill.world.runForMs(5000);
+    drill.declareLost("west");
+
+    drill.restore("east", last, disk);
+
+    assertThat(append(drill, "east", 9)).containsExactly(1L, 2L, 9L);
+  }
+
+  private static List<Long> append(Drill drill, String region, long tag) {
+    return drill.confirm(region, SingleProbeRef.Requests.append("stays", tag, 0));
+  }
+}
