@@ -2,13 +2,13 @@ package dev.tern.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import dev.tern.testkit.probe.SingleProbeRef;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A deposed leader's disk has a tail whose versions its region used again for other updates. */
 final class UnconfirmedTailTest {
