@@ -48,12 +48,13 @@ All on one machine, which was three to five times overloaded.
 - Its exception for a view that goes back names the neighbours' memory, where it named 45,000 actors. It stays until [N9](bugs/N9-a-confirmed-view-goes-back.md) is fixed.
 - KN10's rest is now listed among what no system avoids.
 - `StarvedPresenceTest` first allowed 25 s for a leave, and now 38 s. It bounds no lateness closely.
+- `SimulationTest` asks no seed to reach two new counters. One is an alarm, and the other needs large results, as in `MissingKeysTest`.
 - The simulator no longer repeats a call whose twin is unanswered, and its judge no longer excuses a refused update that was applied.
 
 ## Not run
 
 - Any timing, and anything on more than one machine. `./tern promises`, `./tern audit`, and the search for duplicates.
-- Tests that were not seen to fail without their fixes: those of N2, F3, O11207, O11209, E11505 and E11507, the clients' budgets, and `RebaseRunner`'s new halt.
+- Tests that were not seen to fail without their fixes: those of N2, F3, O11601, O11602, O11207, O11209, E11505 and E11507, the clients' budgets, and `RebaseRunner`'s new halt.
 - The planted bugs of A10604, A10605, A10606, V11001, K10710, K10703, N5, N6 and E8003. A10609 has none under its name.
 - On real processes: the fixes of K10710, O11204, V11001, A10604 to A10606, T9601 and N2 to N4. S10001 and A10609 are races, and passed once each.
 - A test from outside of the fixes of erasures, of late witnesses, of E11501 to E11508, of O11601, and of X11701 and later.
@@ -63,18 +64,19 @@ All on one machine, which was three to five times overloaded.
 ## Unexplained
 
 - One fresh seed of 26 of `--kind recovery` failed on `2470bb3c5`. Its number and message were lost, and 193 later ones passed.
-- `HotActorOverloadTest` served 94 of 100 light callers beside a flood on one commit, and 100 on later ones. It has one seed, and the cause was not traced.
+- In a record of 145,000 answers on an overloaded machine, three leaves were late and several hundred calls failed. Nothing confirmed was lost. One restore was 109 gold short, beside dead letters that were not counted.
 - `SocketTest` fails on an overloaded machine.
 - N23, N28 and KN30 were not traced.
 
 ## Leads
 
-From reading. None has a test.
+Most are from reading, and none has a test that fails.
 
 - A restore drops an erased multi-instance actor's verdicts on numbered updates. A swap of prefixes between issuers of one name is not seen.
 - `UnfinishedTaskAnswers.causedBy` takes a callee's lost end for a passing fault.
 - `tern lose` goes on after a minute if the holder is silent, and no restore asks about a spare that was ahead. `Promotion.isPossible` reads a failure to empty the spare as "cannot be promoted".
 - If versions and clocks are level, the order of a restore's sources decides.
+- A copy whose line is already late refuses light callers too. On one commit `HotActorOverloadTest` lost the first 6 of 100 so; twelve seeds on a later one lost none. That belongs to KN13.
 - A call's deadline is not forwarded abroad, and a gateway does not take back a call whose socket has closed.
 - A socket client with random or reused ids has new calls taken for retries in an overload.
 - A throttled socket counts as alive until its buffer has drained.

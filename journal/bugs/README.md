@@ -4,7 +4,7 @@ These are the bugs that were known in `675720e5` or `77c1a9ed`, and those that w
 Each page says how its bug showed, its cause, its fix and its test. [The open ones](#the-open-ones) come first,
 and [the waits and refusals](../cost-of-safety.md) say what the fixes cost.
 
-Of 820 bugs, 686 are fixed, 17 are stated limits, 81 are partly fixed and 36 are open.
+Of 826 bugs, 688 are fixed, 17 are stated limits, 81 are partly fixed and 40 are open.
 A bug counts as partly fixed if its page admits that any of it is left, other than a limit that the manual states. The list is not complete: each area that was read closely gave more.
 
 A test class in the last column has a case that is marked `@ExpectedToFail` with the bug's id. `./tern bugs ID` runs [a script](../../tests/bugs/README.md) on real processes.
@@ -16,6 +16,8 @@ Each of these is open, or fixed only in part. Its page says what is left.
 
 ### Lost data and wrong answers
 
+- In a restore, the unconfirmed updates or moves on a deposed leader's old disk beat the last backup. [O11603](O11603-an-unconfirmed-tail-beats-the-last-backup.md), [O11604](O11604-an-unconfirmed-move-beats-later-updates.md)
+- A restore that omits the disks after `tern lose --stopped` is not refused. [O11602](O11602-a-refusals-steps-saved-the-holder.md)
 - One piece of blocking work can be told another's result, if the two differ only where Tern does not look, or a build puts other work in the very same place. [A10601](A10601-work-hears-anothers-result.md)
 - A confirmed view goes back if no node that is left knew of it, and the sequencer is late or away. [N9](N9-a-confirmed-view-goes-back.md)
 - An HTTP update that is sent again takes a later place if no keeper of its note can be heard. [N10](N10-a-resent-update-takes-a-later-place.md)
@@ -60,6 +62,7 @@ Each of these is open, or fixed only in part. Its page says what is left.
 ### Refused, late or doubtful answers
 
 - After a cut has healed, no verdict leaves a busy home until its standby has the whole log of the cut. [X10404](X10404-verdicts-stand-still-after-a-cut-has-healed.md)
+- A copy that restarts in a cut, while it lacks some keys of other regions, refuses all tentative calls. [X11704](X11704-a-restart-in-a-cut-leaves-no-tentative-view.md)
 - A leaving region's kept results flood a thin link, and calls across it fail. [S10003](S10003-kept-results-flood-a-thin-link.md)
 - Once a presence gains an `@Added` parameter, every watch of it ends as invalid. [K10709](K10709-an-added-parameter-ends-every-presence.md)
 - With PostgreSQL's disk full, `/readyz` says 200 and sound hosts are blamed. [C11103](C11103-a-full-database-passes-for-sound.md)
@@ -1004,6 +1007,11 @@ These are suspicions from reading, or places where nobody has looked.
 | [O11205](O11205-a-restore-draws-again.md) | A whole restore gave tentative updates other random numbers and keys. | fixed |
 | [O11207](O11207-a-restore-admits-other-subjects.md) | A restore admitted a cluster that gave players other subjects. | fixed |
 | [O11209](O11209-an-erasure-goes-unlisted.md) | An erasure was not listed if a later one failed. | fixed |
+| [O11601](O11601-a-lagging-replica-passed-for-the-standby.md) | A lagging replica passed for the whole standby. | fixed |
+| [O11602](O11602-a-refusals-steps-saved-the-holder.md) | A refusal's steps saved the holder in place of its guest. | fixed |
+| [O11603](O11603-an-unconfirmed-tail-beats-the-last-backup.md) | An old disk's unconfirmed tail beats the last backup. | **open** |
+| [O11604](O11604-an-old-disks-unconfirmed-move-beats-the-backup.md) | An old disk's unconfirmed move beats any number of later updates. | **open** |
+| [O11604](O11604-an-unconfirmed-move-beats-later-updates.md) | An old disk's unconfirmed move beats any number of later updates. | **open** |
 | [S10001](S10001-a-leave-wiped-a-new-shared-actor.md) | A leave wiped a new shared actor at its heir. | fixed |
 | [S10002](S10002-large-results-make-a-view-show-an-update-twice.md) | Large results made a tentative view show an update twice. | fixed |
 | [S10003](S10003-kept-results-flood-a-thin-link.md) | Kept results flood a thin link as their actors move. | **open** |
@@ -1017,6 +1025,7 @@ These are suspicions from reading, or places where nobody has looked.
 | [X10402](X10402-an-overloaded-lobby-serves-nothing.md) | An overloaded lobby served nothing, long after the surge. | fixed |
 | [X10403](X10403-dials-keep-a-restarted-region-out-of-service.md) | Dials keep a restarted region out of service. | fixed |
 | [X10404](X10404-verdicts-stand-still-after-a-cut-has-healed.md) | Verdicts stand still after a cut has healed. | **open** |
+| [X11704](X11704-a-restart-in-a-cut-leaves-no-tentative-view.md) | A copy that restarts with a gap in its keys serves no tentative call in the cut. | **open** |
 
 ## Other names of the same bugs
 
