@@ -48,7 +48,7 @@ All on one machine, which was three to five times overloaded.
 - Its exception for a view that goes back names the neighbours' memory, where it named 45,000 actors. It stays until [N9](bugs/N9-a-confirmed-view-goes-back.md) is fixed.
 - KN10's rest is now listed among what no system avoids.
 - `StarvedPresenceTest` first allowed 25 s for a leave, and now 38 s. It bounds no lateness closely.
-- `SimulationTest` asks no seed to reach two new counters. One is an alarm, and the other needs large results, as in `MissingKeysTest`.
+- `SimulationTest` counts a handover to a resident among the alarms, which no seed has to reach.
 - The simulator no longer repeats a call whose twin is unanswered, and its judge no longer excuses a refused update that was applied.
 
 ## Not run
