@@ -33,11 +33,11 @@ Both guesses that had been made were mostly wrong. A clock that stops in pauses 
 | a host, with its answers | The gateway waits, and does not ask for all its watches again. The host itself says if a lease has a gap. |
 | a host, with a report of presence | The hold is still named in the roll calls meanwhile. |
 | the actor's host | No lease ends until it has listened for 7 s without a stall. |
-| any of these, when a shard has just moved | The new owner may never have heard from that gateway. So heartbeats spread the word (`WatcherDelays`), and its leases wait until 7 s after the last. |
+| any of these, when a shard has just moved | The new owner may never have heard from that gateway. So heartbeats spread the word (`WatcherDelays`), and the leases that it inherited wait until 7 s after the last. |
 
 ## What was not chosen
 
-- **One rule for the whole region:** no leave while any node is behind. It is less code. But one slow node of a hundred would keep everybody present for as long as it stayed slow. So that rule holds only for a shard's first two minutes, and for holds that nobody names.
+- **One rule for the whole region:** no leave while any node is behind. It is less code. But one slow node of a hundred would keep everybody present for as long as it stayed slow. So that rule holds only for inherited leases in a shard's first two minutes ([X11702](bugs/X11702-a-slow-node-abroad-kept-players-present.md)), and for holds that nobody names.
 - **Passing the word on from region to region.** It is sent as a time that is left, and the way makes that longer. Two regions could keep it fresh for ever, so each tells only of its own.
 - **Keeping a gateway's players while its connection is open.** A machine that loses power closes nothing, and `left` is promised within 12 s of that.
 

@@ -10,6 +10,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArraySet;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -70,6 +71,9 @@ public final class PresenceHolds {
   /** By actor and hold, the arguments of this shard's own watchers whom it has yet to hear of. */
   private final Map<ActorId, Map<Long, byte[]>> unheard = new HashMap<>(0);
 
+  /** By actor, the leases that began under this owner. Kept only while the shard is new. */
+  private final Map<ActorId, Set<String>> begunHere = new HashMap<>(0);
+
   private boolean sweeping;
 
   /** {@code wake} has an actor call {@link #takeReleased} soon, if it can. */
@@ -112,14 +116,29 @@ public final class PresenceHolds {
     delays.listening().keepRunning();
   }
 
+  /** Says that a lease is of somebody who has just joined, so no earlier owner had its watchers. */
+  void noteBegun(ActorId actor, String name) {
+    if (isNew()) {
+      if (begunHere.isEmpty()) {
+        shard.schedule(WatcherDelays.LONGEST_WAIT_MS, begunHere::clear);
+      }
+      begunHere.computeIfAbsent(actor, _ -> new HashSet<>(2)).add(name);
+    }
+  }
+
   /**
-   * For how much longer no lease may end, since its holder may not have been heard. A new shard
-   * does not know its watchers' gateways, so it waits for any that is behind.
+   * For how much longer a lease may not end, since its holder may not have been heard. A new shard
+   * does not know the gateways of a lease that it inherited, so it waits for any that is behind. It
+   * does so even after a goodbye, which may be that of one device of several.
    */
-  long waitMs() {
+  long waitMs(ActorId actor, String name) {
     listen();
-    boolean isNew = loop.millis() - openedAtMs < WatcherDelays.LONGEST_WAIT_MS;
-    return isNew ? delays.waitMs() : delays.ownWaitMs();
+    boolean inherited = !begunHere.getOrDefault(actor, Set.of()).contains(name);
+    return isNew() && inherited ? delays.waitMs() : delays.ownWaitMs();
+  }
+
+  private boolean isNew() {
+    return loop.millis() - openedAtMs < WatcherDelays.LONGEST_WAIT_MS;
   }
 
   boolean knows(ActorId actor) {
@@ -202,6 +221,7 @@ public final class PresenceHolds {
   /** Its holders learn of that at their next roll call, and report again. */
   void forget(ActorId actor) {
     untold.remove(actor);
+    begunHere.remove(actor);
     if (byActor.remove(actor) instanceof Map<String, Lease> leases) {
       leases.values().forEach(it -> it.holds.clear());
     }

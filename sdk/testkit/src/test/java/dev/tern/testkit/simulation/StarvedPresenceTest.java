@@ -104,15 +104,41 @@ final class StarvedPresenceTest {
     }
   }
 
+  /** X11702: a goodbye to the new owner says nothing of the player's other devices. */
   @Test
-  void oneGatewayThatStaysSlowDelaysNobodyElsesLeave() {
+  void aShardsNewOwnerWaitsForASecondDeviceWhoseGatewayIsBehind() {
+    SimRegion west = start("west");
+    SimClient reader = openInns(west);
+    SimClient slow = west.connect(CallerSettings.defaults());
+    attend(slow, "ana");
+    List<OpenWatch> phone = attend(west.connect(CallerSettings.defaults()), "ana");
+    Loop loop = slow.process().newLoop();
+    slow.process().pause(3000);
+    world.runForMs(4000);
+    keepBusy(slow.process(), loop, 13_000, world.millis() + STARVED_MS);
+    world.runForMs(100);
+
+    west.nodes().getLast().losePower();
+    world.runForMs(6000);
+    phone.forEach(Runnable::run);
+    world.runForMs(STARVED_MS + SETTLE_MS);
+
+    for (int i = 0; i < INNS; i++) {
+      assertThat(history(reader, i)).containsExactly("ana came");
+    }
+  }
+
+  /** X11702: nor while the shard is new. */
+  @ParameterizedTest
+  @ValueSource(ints = {10_000, 130_000})
+  void oneGatewayThatStaysSlowDelaysNobodyElsesLeave(int slowForMs) {
     SimRegion west = start("west");
     SimClient reader = openInns(west);
     SimClient slow = west.connect(CallerSettings.defaults());
     attend(slow, "ana");
     List<OpenWatch> bo = attend(west.connect(CallerSettings.defaults()), "bo");
     keepBusy(slow.process(), slow.process().newLoop(), 3000, Long.MAX_VALUE);
-    world.runForMs(130_000);
+    world.runForMs(slowForMs);
 
     bo.forEach(Runnable::run);
     world.runForMs(12_000);
