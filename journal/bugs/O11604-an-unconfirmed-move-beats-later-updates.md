@@ -8,6 +8,6 @@
 
 **What is left** All of it, and nothing was tried. A fix of O11603 must drop the tail's moves as well as its versions. The same precaution holds until then.
 
-**Test** None of its own yet. `UnconfirmedTailTest` has the same cause with updates.
+**Test** `./tern bugs O11604` is expected to fail. The cut must fall inside a move, so a run that loses nothing says that it could not tell. `UnconfirmedTailTest` has the same cause with updates.
 
 **Found by** A test of the changed restores from outside.
