@@ -12,4 +12,4 @@
 
 **Cost** A player who was present before the shard moved may still leave up to two minutes late while some node is behind. His goodbye does not end that wait: he may have a second device at the slow node.
 
-**Test** `StarvedPresenceTest#oneGatewayThatStaysSlowDelaysNobodyElsesLeave`, which now also runs on a new shard. `aShardsNewOwnerWaitsForASecondDeviceWhoseGatewayIsBehind` covers the wait that stays.
+**Test** `StarvedPresenceTest#oneGatewayThatStaysSlowDelaysNobodyElsesLeave`, which now also runs on a new shard. `aShardsNewOwnerWaitsForASecondDeviceWhoseGatewayIsBehind` has two devices in a failover, but also passes if a goodbye ends the wait: that part of the rule rests on reasoning.
