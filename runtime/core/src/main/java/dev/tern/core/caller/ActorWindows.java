@@ -3,6 +3,7 @@ package dev.tern.core.caller;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
+import dev.tern.core.call.LackOfTime;
 import dev.tern.core.call.LoadShares;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
@@ -10,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the calls that a gateway has waiting for a method of one actor, while its host refuses
- * them as overloaded. Each call that the actor finishes then makes room for nine eighths of
- * another, and the rest are refused here. So the host is kept busy, and has little to refuse.
+ * them for {@link LackOfTime}. Each call that the actor finishes then makes room for nine eighths
+ * of another, and the rest are refused here. So the host is kept busy, and has little to refuse.
  *
  * <p>No size or time is assumed of an actor. One that is only far away, busy, or failing over has
  * no window, and costs nothing here. See journal/overload.md.
@@ -74,7 +75,7 @@ final class ActorWindows {
 
   /** Counts a host's refusal, and says whether the call's window is closed. */
   boolean boundsAfter(Answer.Refused refusal, PendingRequest exchange, long nowMs) {
-    if (!enabled || exchange.request == null) {
+    if (!enabled || exchange.request == null || !LackOfTime.explains(refusal)) {
       return false;
     }
     Target target = new Target(exchange.actor, exchange.request.method().id());
@@ -97,18 +98,23 @@ final class ActorWindows {
   void ended(PendingRequest exchange, Answer answer) {
     if (windows.isEmpty()
         || exchange.request == null
-        || answer instanceof Answer.Refused
+        || (answer instanceof Answer.Refused refusal && !isOverLimit(refusal))
         || answer instanceof Answer.InDoubt) {
       return;
     }
     Target target = new Target(exchange.actor, exchange.request.method().id());
     if (windows.get(target) instanceof Window window) {
       if (window.callers != null) {
-        window.room += CALL + 1;
+        window.room += answer instanceof Answer.Refused ? CALL : CALL + 1;
       } else if (--window.excess <= 0) {
         windows.remove(target);
       }
     }
+  }
+
+  /** The host had time for such a call, so it gives back the room that it took. */
+  private static boolean isOverLimit(Answer.Refused refusal) {
+    return refusal.cause() == Answer.Cause.OVERLOADED && !LackOfTime.explains(refusal);
   }
 
   /** Takes room for a call and returns null, or else returns what its host has been saying. */

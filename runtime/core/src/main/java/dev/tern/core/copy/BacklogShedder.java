@@ -2,6 +2,7 @@ package dev.tern.core.copy;
 
 import dev.tern.api.spi.Answer;
 import dev.tern.core.call.CallerNames;
+import dev.tern.core.call.LackOfTime;
 import dev.tern.core.call.LoadShares;
 import dev.tern.core.shard.CallAttempt;
 import dev.tern.core.shard.HostStats;
@@ -16,9 +17,7 @@ import org.jspecify.annotations.Nullable;
  * refuses those that it cannot serve promptly, until all has been calm for a moment.
  */
 final class BacklogShedder {
-  private static final Answer SHED =
-      new Answer.Refused(
-          Answer.Cause.OVERLOADED, "this actor gets more calls than it can run; slow down");
+  private static final Answer SHED = LackOfTime.OF_ACTOR;
 
   private static final long AT_WORK_MS = 750;
 

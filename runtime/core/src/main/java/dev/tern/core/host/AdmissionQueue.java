@@ -3,6 +3,7 @@ package dev.tern.core.host;
 import dev.tern.api.spi.Answer;
 import dev.tern.core.access.AuthorizedConnection;
 import dev.tern.core.call.CallMessage;
+import dev.tern.core.call.LackOfTime;
 import dev.tern.core.call.LoadShares;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Peer;
@@ -49,8 +50,7 @@ final class AdmissionQueue {
   /** A longer stretch is taken for a pause of the process, which says nothing about the load. */
   private static final long LONGEST_STRETCH_NANOS = 100 * MS;
 
-  static final Answer SHED =
-      new Answer.Refused(Answer.Cause.OVERLOADED, "this host is overloaded; slow down");
+  static final Answer SHED = LackOfTime.OF_HOST;
 
   private record Waiting(CallAttempt attempt, Runnable start, long sinceNanos) {}
 

@@ -3,6 +3,7 @@ package dev.tern.core.shard;
 import dev.tern.api.spi.Answer;
 import dev.tern.core.ActorId;
 import dev.tern.core.Check;
+import dev.tern.core.call.LackOfTime;
 import dev.tern.core.state.LiveState;
 import dev.tern.core.state.RecordedUpdate;
 import dev.tern.core.state.StopCause;
@@ -19,10 +20,6 @@ import org.jspecify.annotations.Nullable;
  * and refuses the rest. So nothing that it touched survives, and one turn meets few stops.
  */
 public final class ReplayingRunner {
-  private static final Answer OUT_OF_TIME =
-      new Answer.Refused(
-          Answer.Cause.OVERLOADED, "the calls before this one took too long; try again");
-
   /** After a pass this long, a second stop in the same turn would cost the loop its shards. */
   private static final long LONG_PASS_NANOS = 200_000_000;
 
@@ -62,7 +59,7 @@ public final class ReplayingRunner {
       passBeganNanos = nowNanos;
     } else if (guilt == null && nowNanos - passBeganNanos > longestNanos) {
       // A pass that has a culprit must reach it. The pass before did so in time.
-      return OUT_OF_TIME;
+      return LackOfTime.OF_BATCH;
     }
     latest = index;
     return null;

@@ -2,6 +2,7 @@ package dev.tern.core.shard;
 
 import dev.tern.api.spi.Answer;
 import dev.tern.core.ActorId;
+import dev.tern.core.call.LackOfTime;
 import dev.tern.core.port.Loop;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -19,9 +20,7 @@ import org.jspecify.annotations.Nullable;
  * is refused.
  */
 public final class SlowCalls {
-  public static final Answer TOO_MANY =
-      new Answer.Refused(
-          Answer.Cause.OVERLOADED, "this host has too many slow calls like this one; slow down");
+  public static final Answer TOO_MANY = LackOfTime.FOR_SLOW_CALLS;
 
   private static final long MS = 1_000_000;
 
