@@ -167,12 +167,14 @@ A repeat whose verdict is in the archive is refused while such reads queue for o
 | The measured rate, times a target wait | Not built. It needs the wait of an idle actor, which a slow disk or a move changes, and it then spirals down. |
 | **No bound until the host refuses, and then nine calls for eight that end** | Chosen. It assumes no rate or distance, and costs nothing in calm. |
 
+Only refusals for lack of time close it (`LackOfTime`). One for a limit, such as full reminders, may depend on the call, so it gives its room back.
 It is kept for each method, since a copy whose journal is full still answers queries. Its first version forgot after 500 ms. A window that has been emptied takes about eight waits of 100 ms to fill the line again, so it lapsed each time, and the host was sent twice what it finished.
 
 **A call bears its deadline** (`CallDeadline`). The region's date may be seconds off, so the call has its sender's own time, and what is left. A host takes the quickest call of a connection in the last 5 to 10 s to have come at once (`CallerClocks`).
 That errs on the late side, unless the sender's clock has stood still. A caller that is told "too late" in time sends the call again without a deadline. It costs five bytes a call, or a run.
 
 **Retries have a budget, on both sides of a socket.** gRPC's tokens would fail most calls of a busy client at one pause of its node, and would not bind a player who calls seldom. So retries are free for the first 2 s of an overload, and then there is one for ten answers.
+An overload ends after 10 s with no refusal, or after 3 s if a call was answered meanwhile, so that [two pauses are not taken for one overload](bugs/X11701-two-short-pauses-fail-calls-at-once.md).
 Only refusals for overload count, so a failover is ridden out as before. My first defence against clients with no budget was to tell their refusals 1.5 s late. That cut 70,000 attempts a second only to 52,000, and the lobby stayed down.
 But the released clients give up a call whose refusal says `final`. So a node keeps the budget for them, and the delay is left for a client that heeds nothing.
 

@@ -38,6 +38,18 @@ internal static class BudgetTests
         await appended;
     }
 
+    public static async Task ASecondPauseIsRiddenOutLikeTheFirst()
+    {
+        using Script script = PastItsGrace();
+        script.RunFor(1500);
+
+        Task appended = script.Single.Append("b");
+        script.Asked(1).Answer(Overloaded);
+        script.Asked(2).Answer(Confirmed);
+
+        await appended;
+    }
+
     /// <summary>A client that was first refused as overloaded, and then served, over two seconds ago.</summary>
     private static Script PastItsGrace()
     {

@@ -47,3 +47,14 @@ describe("in an overload that lasts", { timeout: 60_000, concurrency: true }, ()
     assert.equal(await appended, 1);
   });
 });
+
+test("a second pause is ridden out like the first", { timeout: 60_000 }, async (t) => {
+  const script = await pastItsGrace(t);
+  await sleep(1500);
+
+  const appended = script.client.actor(SingleLog, "k").append("b");
+  (await script.asked(1)).answer(OVERLOADED);
+  (await script.asked(2)).answer(CONFIRMED);
+
+  assert.equal(await appended, 1);
+});
