@@ -1,5 +1,7 @@
 # O11602. A refusal's steps saved the holder in place of its guest
 
+**Partly fixed.** The steps are mended. A restore that omits the disks after `tern lose --stopped` is still not refused.
+
 **Showed** A promoted region was lost with its holder's machine. `tern promote --stopped` refused, and printed the steps of a restore. Their `tern backup --stopped` saved the holder's store, each step exited with 0, and the region's confirmed updates on that disk were gone.
 
 **Cause** `promote` and `lose` find a promoted region's folder by themselves. `backup` needs `--guest`, which neither the refusal nor the manual named.

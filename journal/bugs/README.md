@@ -4,7 +4,7 @@ These are the bugs that were known in `675720e5` or `77c1a9ed`, and those that w
 Each page says how its bug showed, its cause, its fix and its test. [The open ones](#the-open-ones) come first,
 and [the waits and refusals](../cost-of-safety.md) say what the fixes cost.
 
-Of 826 bugs, 688 are fixed, 17 are stated limits, 81 are partly fixed and 40 are open.
+Of 828 bugs, 690 are fixed, 17 are stated limits, 82 are partly fixed and 39 are open.
 A bug counts as partly fixed if its page admits that any of it is left, other than a limit that the manual states. The list is not complete: each area that was read closely gave more.
 
 A test class in the last column has a case that is marked `@ExpectedToFail` with the bug's id. `./tern bugs ID` runs [a script](../../tests/bugs/README.md) on real processes.
@@ -1008,9 +1008,8 @@ These are suspicions from reading, or places where nobody has looked.
 | [O11207](O11207-a-restore-admits-other-subjects.md) | A restore admitted a cluster that gave players other subjects. | fixed |
 | [O11209](O11209-an-erasure-goes-unlisted.md) | An erasure was not listed if a later one failed. | fixed |
 | [O11601](O11601-a-lagging-replica-passed-for-the-standby.md) | A lagging replica passed for the whole standby. | fixed |
-| [O11602](O11602-a-refusals-steps-saved-the-holder.md) | A refusal's steps saved the holder in place of its guest. | fixed |
+| [O11602](O11602-a-refusals-steps-saved-the-holder.md) | A refusal's steps saved the holder in place of its guest. | **partly fixed** |
 | [O11603](O11603-an-unconfirmed-tail-beats-the-last-backup.md) | An old disk's unconfirmed tail beats the last backup. | **open** |
-| [O11604](O11604-an-old-disks-unconfirmed-move-beats-the-backup.md) | An old disk's unconfirmed move beats any number of later updates. | **open** |
 | [O11604](O11604-an-unconfirmed-move-beats-later-updates.md) | An old disk's unconfirmed move beats any number of later updates. | **open** |
 | [S10001](S10001-a-leave-wiped-a-new-shared-actor.md) | A leave wiped a new shared actor at its heir. | fixed |
 | [S10002](S10002-large-results-make-a-view-show-an-update-twice.md) | Large results made a tentative view show an update twice. | fixed |
@@ -1025,6 +1024,9 @@ These are suspicions from reading, or places where nobody has looked.
 | [X10402](X10402-an-overloaded-lobby-serves-nothing.md) | An overloaded lobby served nothing, long after the surge. | fixed |
 | [X10403](X10403-dials-keep-a-restarted-region-out-of-service.md) | Dials keep a restarted region out of service. | fixed |
 | [X10404](X10404-verdicts-stand-still-after-a-cut-has-healed.md) | Verdicts stand still after a cut has healed. | **open** |
+| [X11701](X11701-two-short-pauses-fail-calls-at-once.md) | The second of two short pauses fails calls at once. | fixed |
+| [X11702](X11702-a-slow-node-abroad-kept-players-present.md) | A slow node in another region kept players present. | fixed |
+| [X11703](X11703-refusals-of-some-calls-shut-out-the-rest.md) | Refusals of some calls shut out the other callers of that method. | fixed |
 | [X11704](X11704-a-restart-in-a-cut-leaves-no-tentative-view.md) | A copy that restarts with a gap in its keys serves no tentative call in the cut. | **open** |
 
 ## Other names of the same bugs
