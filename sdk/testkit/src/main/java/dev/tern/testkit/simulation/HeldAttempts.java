@@ -10,6 +10,7 @@ import dev.tern.testkit.history.Operation;
 import dev.tern.testkit.invariant.Violation;
 import dev.tern.testkit.probe.MultiProbeType;
 import dev.tern.testkit.probe.SingleProbeType;
+import dev.tern.testkit.world.SimLinks;
 import dev.tern.testkit.world.SimProcess;
 import dev.tern.testkit.world.World;
 import java.util.ArrayList;
@@ -69,7 +70,8 @@ final class HeldAttempts {
     List<Held> due = List.copyOf(held);
     // A sequencer's keys go only after several sweeps that reach the other regions. Those that are
     // overdue do not, and only a small cluster is cheap to keep awake.
-    if (cluster.nodes().size() <= MOST_NODES_AWAKE && cluster.regions().size() > 1) {
+    boolean staysAwake = cluster.nodes().size() <= MOST_NODES_AWAKE && cluster.regions().size() > 1;
+    if (staysAwake) {
       world.runForMs(HOUR_MS);
     } else {
       for (int lulls = world.random().nextInt(1, 4); lulls > 0; lulls--) {
@@ -80,6 +82,9 @@ final class HeldAttempts {
     if (errorMs > 0) {
       world.count("clocks set back after outcomes were forgotten");
       stepClocks(-errorMs);
+    }
+    if (staysAwake) {
+      deliverInACut(last, clients);
     }
     for (int i = Math.min(due.size(), MOST_DELIVERED); i > 0; i--) {
       deliver(due.get(world.random().nextInt(due.size())), clients);
@@ -133,6 +138,17 @@ final class HeldAttempts {
           .findFirst()
           .ifPresent(local -> local.deliver(call));
     }
+  }
+
+  /** A copy that has had no push has no keys to doubt, and leaves an old one to the sequencer. */
+  private void deliverInACut(Held it, List<SimClient> clients) {
+    SimLinks.Cut apart = (from, to) -> !from.region().equals(to.region());
+    cluster.links().add(apart);
+    world.runForMs(2000);
+    clients.forEach(client -> deliver(it, List.of(client)));
+    world.runForMs(2000);
+    cluster.links().remove(apart);
+    world.runForMs(AWAKE_MS);
   }
 
   private void stepClocks(long byMs) {

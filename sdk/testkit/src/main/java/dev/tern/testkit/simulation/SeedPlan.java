@@ -96,6 +96,19 @@ record SeedPlan(
     return new SeedPlan(regions, latecomer, faults, mishaps, otherStormMs, faultGapMs, magnitude);
   }
 
+  /** No fault but this one, so that it strikes often. */
+  SeedPlan onlyWith(SimFault fault) {
+    return new SeedPlan(regions, latecomer, EnumSet.of(fault), mishaps, stormMs, 200, magnitude);
+  }
+
+  /** So many regions of one node. */
+  SeedPlan shrunkTo(int count) {
+    long memoryBytes = regions.getFirst().memoryBytes();
+    List<RegionShape> small =
+        NAMES.stream().limit(count).map(it -> new RegionShape(it, 1, 1, 1, memoryBytes)).toList();
+    return new SeedPlan(small, latecomer, faults, mishaps, stormMs, faultGapMs, magnitude);
+  }
+
   private static RegionShape region(String name, RandomGenerator random) {
     int loops = random.nextInt(4) == 0 ? 2 : 1;
     return new RegionShape(

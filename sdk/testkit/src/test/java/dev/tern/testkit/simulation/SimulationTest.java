@@ -2,12 +2,14 @@ package dev.tern.testkit.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.testkit.cluster.Wiring;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class SimulationTest {
@@ -47,6 +49,31 @@ final class SimulationTest {
           "jump of over 20 minutes",
           "receipt unknown");
 
+  /** Hardly one ordinary seed in 500 reaches one of these. */
+  enum RareBranch {
+    CALL_SHED,
+    SHARD_REOPENED,
+    KEY_TOO_OLD;
+
+    String counter() {
+      return "host: " + name();
+    }
+
+    Simulation aimedAt(long seed) {
+      return switch (this) {
+        case CALL_SHED -> new Simulation(seed, Wiring.DIRECT, it -> it.onlyWith(SimFault.STARVE));
+        case SHARD_REOPENED ->
+            new Simulation(seed, Wiring.DIRECT, it -> it.onlyWith(SimFault.MISS_ASSIGNMENTS));
+        // Such a seed holds attempts.
+        case KEY_TOO_OLD ->
+            new Simulation(
+                7 * seed + 5,
+                Wiring.DIRECT,
+                it -> it.shrunkTo(3).onlyWith(SimFault.RESTART).lasting(3000));
+      };
+    }
+  }
+
   @Test
   void theFirstSeedsKeepEveryPromiseAndReachEveryBranch() {
     SeedBatch campaign =
@@ -67,6 +94,17 @@ final class SimulationTest {
     assertThat(missed(campaign)).isEmpty();
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void soDoSeedsThatAimAtARareBranch(RareBranch branch) {
+    SeedBatch campaign =
+        SeedBatch.runUntil(
+            seed -> branch.aimedAt(seed).run(), 16, 12, it -> it.reached().contains(branch.counter()));
+
+    assertThat(campaign.failures()).isEmpty();
+    assertThat(campaign.reached()).contains(branch.counter());
+  }
+
   private static boolean makesCalls(long seed) {
     return (seed - 1) % (SEEDS + RECEIPT_SEEDS) < SEEDS;
   }
@@ -76,6 +114,9 @@ final class SimulationTest {
     missed.addAll(campaign.seedsReaching().keySet());
     missed.removeAll(campaign.reached());
     missed.removeAll(UNREACHED);
+    for (RareBranch aimedAt : RareBranch.values()) {
+      missed.remove(aimedAt.counter());
+    }
     return missed;
   }
 
