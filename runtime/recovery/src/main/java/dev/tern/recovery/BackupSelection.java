@@ -33,6 +33,19 @@ final class BackupSelection {
     boolean predates(Topology other) {
       return manifest().predatesPromotion(region, other);
     }
+
+    boolean isOfStandby() {
+      return manifest().disks() instanceof DiskContents it && it.standby() != null;
+    }
+
+    /** Only then do their epochs compare. */
+    boolean isOfSameStore(Reading other) {
+      return region == other.region
+          && branch == other.branch
+          && manifest().isOf(other.manifest().topology())
+          && !predates(other.manifest().topology())
+          && !other.predates(manifest().topology());
+    }
   }
 
   private final Topology now;
@@ -119,7 +132,29 @@ final class BackupSelection {
         readings.add(new Reading(snapshots.get(i), source, region, branchOf(manifest, region)));
       }
     }
-    return readings;
+    return readings.stream().map(it -> withoutDeadTail(it, readings)).toList();
+  }
+
+  /**
+   * Stopped disks may end in writes that were never committed, whose versions and generations the
+   * region has used again. A backup or a standby of a later epoch has all that the disks' writers
+   * confirmed, so its rows stand in for theirs.
+   */
+  private static Reading withoutDeadTail(Reading disks, List<Reading> all) {
+    long written = disks.snapshot().epoch();
+    if (!disks.manifest().stopped() || disks.isOfStandby() || written == 0) {
+      return disks;
+    }
+    List<Reading> kin = all.stream().filter(disks::isOfSameStore).toList();
+    Optional<Reading> lastBackup =
+        kin.stream()
+            .filter(it -> !it.manifest().mayBeStale(it.region()))
+            .max(Comparator.comparingInt(it -> it.source().rank()));
+    return Stream.concat(lastBackup.stream(), kin.stream().filter(Reading::isOfStandby))
+        .max(Comparator.comparingLong(it -> it.snapshot().epoch()))
+        .filter(it -> it.snapshot().epoch() > written)
+        .map(it -> new Reading(it.snapshot(), disks.source(), disks.region(), disks.branch()))
+        .orElse(disks);
   }
 
   /**

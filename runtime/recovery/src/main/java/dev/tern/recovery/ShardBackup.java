@@ -52,6 +52,7 @@ final class ShardBackup {
 
   private final NavigableMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
   private long clockS;
+  private long epoch;
 
   private ShardBackup() {}
 
@@ -87,7 +88,18 @@ final class ShardBackup {
 
   /** What a restore actor by actor reads. Up to backup format 6, a file held no more. */
   ShardBackup actors() {
-    return rows.containsKey(StoreKeys.backedUpEpoch()) ? ofStored(stored().rows()) : this;
+    if (!rows.containsKey(StoreKeys.backedUpEpoch())) {
+      return this;
+    }
+    StoredShard stored = stored();
+    ShardBackup actors = ofStored(stored.rows());
+    actors.epoch = stored.epoch();
+    return actors;
+  }
+
+  /** That of the file from which these {@link #actors} were read, or 0 if it does not say. */
+  long epoch() {
+    return epoch;
   }
 
   /** Of a shard that has no owner, from all that its store holds. */

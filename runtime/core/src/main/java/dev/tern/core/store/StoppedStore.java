@@ -40,6 +40,14 @@ public interface StoppedStore extends AutoCloseable {
     return List.of();
   }
 
+  /**
+   * No write in {@link #entries} is of a later epoch than this, which is 0 if that is not known. An
+   * owner writes only once its fence is committed, so a fence that no write follows does not count.
+   */
+  default long lastWritingEpoch(int shard) {
+    return 0;
+  }
+
   default Holding holding(int shard) {
     return Holding.HELD;
   }

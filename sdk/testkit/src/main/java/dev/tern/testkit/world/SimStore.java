@@ -294,7 +294,19 @@ public final class SimStore {
 
   /** A copy of all that is stored at this instant, such as a disk that lags from now on holds. */
   public StoppedStore asStopped() {
-    return IntStream.rangeClosed(0, Store.SYSTEM_SHARD).mapToObj(tables::entries).toList()::get;
+    List<StoredShard> shards =
+        IntStream.rangeClosed(0, Store.SYSTEM_SHARD).mapToObj(this::stored).toList();
+    return new StoppedStore() {
+      @Override
+      public List<Store.Entry> entries(int shard) {
+        return shards.get(shard).rows();
+      }
+
+      @Override
+      public long lastWritingEpoch(int shard) {
+        return shards.get(shard).epoch();
+      }
+    };
   }
 
   /** All of a shard as it is at this instant. */

@@ -207,6 +207,12 @@ public final class TableMachine implements ReplicatedStateMachine {
         });
   }
 
+  /** A shard's epoch, or the one before it if it has taken no batch. */
+  public long lastWritingEpoch(int shard) throws IOException {
+    var state = open().state(shard);
+    return state.sequence() == 0 ? Math.max(0, state.epoch() - 1) : state.epoch();
+  }
+
   /** All that a shard holds. Nothing may be applied meanwhile. */
   public List<Store.Entry> entries(int shard) throws IOException {
     List<Store.Entry> entries = new ArrayList<>();

@@ -148,6 +148,16 @@ public final class StoppedReplicas implements StoppedStore {
   }
 
   @Override
+  public long lastWritingEpoch(int shard) {
+    List<History> whole = holdersOf(shard);
+    try {
+      return whole.isEmpty() ? 0 : whole.getFirst().machine().lastWritingEpoch(shard);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
   public Holding holding(int shard) {
     List<History> whole = holdersOf(shard);
     if (whole.isEmpty()) {
