@@ -9,14 +9,24 @@ import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A deposed leader's disk has a tail whose versions its region used again for other updates. */
 final class UnconfirmedTailTest {
-  @Test
-  void itDoesNotReplaceWhatTheLastBackupHolds(@TempDir Path parent) {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itDoesNotReplaceWhatTheLastBackupHolds(boolean moves, @TempDir Path parent) {
     // A twin of the same seed stands in for that leader.
     Drill twin = new Drill(1, "tern", 0, "east", "west", "south");
-    List.of(1L, 7L, 8L).forEach(tag -> append(twin, "west", tag));
+    append(twin, "west", 1);
+    if (moves) {
+      for (String region : List.of("south", "west")) {
+        twin.confirm(region, SingleProbeRef.Requests.append("stays", 7, 0).withMoveHere());
+      }
+    } else {
+      List.of(7L, 8L).forEach(tag -> append(twin, "west", tag));
+    }
     BackupFolder disk = new BackupFolder(parent.resolve("disk"));
     StoppedBackup.take(twin.region("west").store().asStopped(), "tern", Instant.EPOCH, disk);
     Drill drill = new Drill(1, "tern", 0, "east", "west", "south");
