@@ -46,6 +46,7 @@ All on one machine, which was three to five times overloaded.
 
 - The fault model's seventh item no longer excuses a throttled or starved socket. It now says that a node which is wholly silent for 7 s is taken for dead, with its players. More frequent pings could lengthen that.
 - Its exception for a view that goes back names the neighbours' memory, where it named 45,000 actors. It stays until [N9](bugs/N9-a-confirmed-view-goes-back.md) is fixed.
+- Three rare branches were reached by 1 or 2 seeds of 500 before, and hardly at all after the fixes. `SimulationTest` now has further seeds that aim at two of them.
 - KN10's rest is now listed among what no system avoids.
 - `StarvedPresenceTest` first allowed 25 s for a leave, and now 38 s. It bounds no lateness closely.
 - `SimulationTest` counts a handover to a resident among the alarms, which no seed has to reach.
@@ -57,9 +58,10 @@ All on one machine, which was three to five times overloaded.
 - Tests that were not seen to fail without their fixes: those of N2, F3, O11601, O11602, O11207, O11209, E11505 and E11507, the clients' budgets, and `RebaseRunner`'s new halt.
 - The planted bugs of A10604, A10605, A10606, V11001, K10710, K10703, N5, N6 and E8003. A10609 has none under its name.
 - On real processes: the fixes of K10710, O11204, V11001, A10604 to A10606, T9601 and N2 to N4. S10001 and A10609 are races, and passed once each.
-- A test from outside of the fixes of erasures, of late witnesses, of E11501 to E11508, of O11601, and of X11701 and later.
+- A test from outside of the fixes of erasures, of late witnesses, of E11501 to E11508, of O11601 to O11604, and of X11701 and later.
 - PostgreSQL's upgrade on tables that the last release made. It was tried on tables that were cut back to that shape.
 - Overload of many single-instance actors. Its one run was void, and looked poor.
+- The figures of [overload](overload.md#measured), after X11701 and X11703 changed its rules.
 
 ## Unexplained
 

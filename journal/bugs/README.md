@@ -4,7 +4,7 @@ These are the bugs that were known in `675720e5` or `77c1a9ed`, and those that w
 Each page says how its bug showed, its cause, its fix and its test. [The open ones](#the-open-ones) come first,
 and [the waits and refusals](../cost-of-safety.md) say what the fixes cost.
 
-Of 828 bugs, 690 are fixed, 17 are stated limits, 82 are partly fixed and 39 are open.
+Of 828 bugs, 690 are fixed, 17 are stated limits, 84 are partly fixed and 37 are open.
 A bug counts as partly fixed if its page admits that any of it is left, other than a limit that the manual states. The list is not complete: each area that was read closely gave more.
 
 A test class in the last column has a case that is marked `@ExpectedToFail` with the bug's id. `./tern bugs ID` runs [a script](../../tests/bugs/README.md) on real processes.
@@ -16,7 +16,7 @@ Each of these is open, or fixed only in part. Its page says what is left.
 
 ### Lost data and wrong answers
 
-- In a restore, the unconfirmed updates or moves on a deposed leader's old disk beat the last backup. [O11603](O11603-an-unconfirmed-tail-beats-the-last-backup.md), [O11604](O11604-an-unconfirmed-move-beats-later-updates.md)
+- In a restore, the unconfirmed updates or moves on a deposed leader's old disk still win where no epoch shows that they are dead. [O11603](O11603-an-unconfirmed-tail-beats-the-last-backup.md), [O11604](O11604-an-unconfirmed-move-beats-later-updates.md)
 - A restore that omits the disks after `tern lose --stopped` is not refused. [O11602](O11602-a-refusals-steps-saved-the-holder.md)
 - One piece of blocking work can be told another's result, if the two differ only where Tern does not look, or a build puts other work in the very same place. [A10601](A10601-work-hears-anothers-result.md)
 - A confirmed view goes back if no node that is left knew of it, and the sequencer is late or away. [N9](N9-a-confirmed-view-goes-back.md)
@@ -1009,8 +1009,8 @@ These are suspicions from reading, or places where nobody has looked.
 | [O11209](O11209-an-erasure-goes-unlisted.md) | An erasure was not listed if a later one failed. | fixed |
 | [O11601](O11601-a-lagging-replica-passed-for-the-standby.md) | A lagging replica passed for the whole standby. | fixed |
 | [O11602](O11602-a-refusals-steps-saved-the-holder.md) | A refusal's steps saved the holder in place of its guest. | **partly fixed** |
-| [O11603](O11603-an-unconfirmed-tail-beats-the-last-backup.md) | An old disk's unconfirmed tail beats the last backup. | **open** |
-| [O11604](O11604-an-unconfirmed-move-beats-later-updates.md) | An old disk's unconfirmed move beats any number of later updates. | **open** |
+| [O11603](O11603-an-unconfirmed-tail-beats-the-last-backup.md) | An old disk's unconfirmed tail beats the last backup. | **partly fixed** |
+| [O11604](O11604-an-unconfirmed-move-beats-later-updates.md) | An old disk's unconfirmed move beats any number of later updates. | **partly fixed** |
 | [S10001](S10001-a-leave-wiped-a-new-shared-actor.md) | A leave wiped a new shared actor at its heir. | fixed |
 | [S10002](S10002-large-results-make-a-view-show-an-update-twice.md) | Large results made a tentative view show an update twice. | fixed |
 | [S10003](S10003-kept-results-flood-a-thin-link.md) | Kept results flood a thin link as their actors move. | **open** |
