@@ -99,7 +99,10 @@ final class SimulationTest {
   void soDoSeedsThatAimAtARareBranch(RareBranch branch) {
     SeedBatch campaign =
         SeedBatch.runUntil(
-            seed -> branch.aimedAt(seed).run(), 16, 12, it -> it.reached().contains(branch.counter()));
+            seed -> branch.aimedAt(seed).run(),
+            16,
+            12,
+            it -> it.reached().contains(branch.counter()));
 
     assertThat(campaign.failures()).isEmpty();
     assertThat(campaign.reached()).contains(branch.counter());
