@@ -47,14 +47,14 @@ All on one machine, which was three to five times overloaded.
 - The fault model's seventh item no longer excuses a throttled or starved socket. It now says that a node which is wholly silent for 7 s is taken for dead, with its players. More frequent pings could lengthen that.
 - Its exception for a view that goes back names the neighbours' memory, where it named 45,000 actors. It stays until [N9](bugs/N9-a-confirmed-view-goes-back.md) is fixed.
 - Three rare branches were reached by 1 or 2 seeds of 500 before, and hardly at all after the fixes. `SimulationTest` now demands each of seeds that aim at it, in place of the ordinary ones.
-- KN10's rest is now listed among what no system avoids.
 - `StarvedPresenceTest` first allowed 25 s for a leave, and now 38 s. It bounds no lateness closely.
 - `SimulationTest` counts a handover to a resident among the alarms, which no seed has to reach.
 - The simulator no longer repeats a call whose twin is unanswered, and its judge no longer excuses a refused update that was applied.
 
 ## Not run
 
-- Any timing, and anything on more than one machine. `./tern promises`, `./tern audit`, and the search for duplicates.
+- Any timing, and anything on more than one machine. `./tern promises` and `./tern audit`. The new code's duplicates have not been gone through, and six changed files have over 600 lines.
+- What is left of O11602, O11603 and K9601 has no marked case.
 - Tests that were not seen to fail without their fixes: those of N2, F3, O11601, O11602, O11207, O11209, E11505 and E11507, the clients' budgets, and `RebaseRunner`'s new halt.
 - The planted bugs of A10604, A10605, A10606, V11001, K10710, K10703, N5, N6 and E8003. A10609 has none under its name.
 - On real processes: the fixes of K10710, O11204, V11001, A10604 to A10606, T9601 and N2 to N4. S10001 and A10609 are races, and passed once each.
@@ -79,6 +79,7 @@ Most are from reading, and none has a test that fails.
 - `tern lose` goes on after a minute if the holder is silent, and no restore asks about a spare that was ahead. `Promotion.isPossible` reads a failure to empty the spare as "cannot be promoted".
 - If versions and clocks are level, the order of a restore's sources decides.
 - A copy whose line is already late refuses light callers too. On one commit `HotActorOverloadTest` lost the first 6 of 100 so; twelve seeds on a later one lost none. That belongs to KN13.
+- The final refusals of an overload have not met the check of the promises. Another checker took them for doubts.
 - A call's deadline is not forwarded abroad, and a gateway does not take back a call whose socket has closed.
 - A socket client with random or reused ids has new calls taken for retries in an overload.
 - A throttled socket counts as alive until its buffer has drained.

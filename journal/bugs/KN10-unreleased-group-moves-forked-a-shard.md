@@ -1,6 +1,6 @@
 # KN10. Moving shards between store groups forked a shard
 
-**Fixed,** but for a case that [no system avoids](../../docs/promises.md#what-no-system-avoids).
+**Partly fixed.** No fix is known for the case that is left, since nobody kept those nodes' addresses.
 
 It was [S5](S5-old-disks-and-a-move.md), and no shard had moved.
 

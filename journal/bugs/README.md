@@ -4,7 +4,7 @@ These are the bugs that were known in `675720e5` or `77c1a9ed`, and those that w
 Each page says how its bug showed, its cause, its fix and its test. [The open ones](#the-open-ones) come first,
 and [the waits and refusals](../cost-of-safety.md) say what the fixes cost.
 
-Of 828 bugs, 690 are fixed, 17 are stated limits, 84 are partly fixed and 37 are open.
+Of 828 bugs, 690 are fixed, 16 are stated limits, 85 are partly fixed and 37 are open.
 A bug counts as partly fixed if its page admits that any of it is left, other than a limit that the manual states. The list is not complete: each area that was read closely gave more.
 
 A test class in the last column has a case that is marked `@ExpectedToFail` with the bug's id. `./tern bugs ID` runs [a script](../../tests/bugs/README.md) on real processes.
@@ -24,6 +24,7 @@ Each of these is open, or fixed only in part. Its page says what is left.
 - In a secured cluster, the key of a Java task that was in doubt is `invalid` over HTTP and on a socket, though the task ran. [K10706](K10706-a-tasks-key-is-invalid-at-the-other-doors.md)
 - After a promoted region has left, its nodes say that they are ready, and their watches can go stale without ending. [E10511](E10511-a-region-that-has-left-keeps-its-sockets.md)
 - After a restore that takes back only some of a `SeasonBoard`'s actors, its quick ranks are off until its next count. [More](../game-parts.md)
+- Store nodes that retired before disk format 8 are told who replaced them only if they were founders. [KN10](KN10-unreleased-group-moves-forked-a-shard.md)
 - A field that was added before disk format 5 follows a change of its initial value, if a release of format 6 or 7 upgraded the cluster. [D113](D113-a-new-initial-value-changed-stored-actors.md)
 
 ### Security
@@ -779,7 +780,7 @@ These are suspicions from reading, or places where nobody has looked.
 | [KN7](KN7-a-restore-into-a-new-cluster-fences-nothing.md) | A restore into a new cluster fences nothing. | a stated limit |
 | [KN8](KN8-an-update-that-is-not-deterministic-can-pass.md) | An update that is not deterministic can pass both the compiler and the test kit. | a stated limit |
 | [KN9](KN9-a-replaced-site-shows-old-views-until-it.md) | A replaced site shows old views until it hears of its promotion. | a stated limit |
-| [KN10](KN10-unreleased-group-moves-forked-a-shard.md) | Moving shards between store groups forked a shard. | a stated limit |
+| [KN10](KN10-unreleased-group-moves-forked-a-shard.md) | Moving shards between store groups forked a shard. | **partly fixed** |
 | [KN11](KN11-in-an-unsecured-cluster-anyone-who-reaches-terns.md) | In an unsecured cluster anyone who reaches Tern's port can pose as a node. | **open** |
 | [KN12](KN12-a-stolen-node-key-reads-and-changes-everything.md) | A stolen node key reads and changes everything and cannot be revoked singly, open connections are not checked again, a stolen token works until it expires or its key is retired. | **open** |
 | [KN13](KN13-a-flood-makes-bystanders-up-to-4-s.md) | A flood makes bystanders up to 4 s late before rate limits act. | **open** |
