@@ -46,9 +46,9 @@ All on one machine, which was three to five times overloaded.
 
 - The fault model's seventh item no longer excuses a throttled or starved socket. It now says that a node which is wholly silent for 7 s is taken for dead, with its players. More frequent pings could lengthen that.
 - Its exception for a view that goes back names the neighbours' memory, where it named 45,000 actors. It stays until [N9](bugs/N9-a-confirmed-view-goes-back.md) is fixed.
-- Three rare branches were reached by 1 or 2 seeds of 500 before, and hardly at all after the fixes. `SimulationTest` now demands each of seeds that aim at it, in place of the ordinary ones.
+- Three rare branches were reached by 1 or 2 seeds of 500 before, and hardly at all after the fixes. `SimulationTest` now demands each of seeds that aim at it, in place of the ordinary ones. A review found that somewhat weaker, since each such seed has one kind of fault.
 - `StarvedPresenceTest` first allowed 25 s for a leave, and now 38 s. It bounds no lateness closely.
-- `SimulationTest` counts a handover to a resident among the alarms, which no seed has to reach.
+- A handover to a resident is a new alarm, which fails a seed.
 - The simulator no longer repeats a call whose twin is unanswered, and its judge no longer excuses a refused update that was applied.
 
 ## Not run

@@ -353,6 +353,7 @@ public final class ReceiptSimulation {
         List.of(
             HostStats.Event.SHARD_CRASHED,
             HostStats.Event.CHECKSUM_MISMATCH,
+            HostStats.Event.HANDOVER_OF_RESIDENT,
             HostStats.Event.RESULTS_MISSING)) {
       require(cluster.count(alarm) == 0, "NoAlarms", "a host counted " + alarm);
     }

@@ -448,6 +448,7 @@ public final class Simulation {
         List.of(
             HostStats.Event.SHARD_CRASHED,
             HostStats.Event.CHECKSUM_MISMATCH,
+            HostStats.Event.HANDOVER_OF_RESIDENT,
             HostStats.Event.RESULTS_MISSING)) {
       if (cluster.count(alarm) > 0) {
         throw new Violation("NoAlarms", "a host counted " + alarm + "; its log has the details");
