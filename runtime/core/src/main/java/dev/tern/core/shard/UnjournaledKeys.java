@@ -50,9 +50,6 @@ public final class UnjournaledKeys {
   /** A host that has not answered by then may be dead, and promise 5 does not wait for it. */
   private static final long ANSWERS_WITHIN_MS = 250;
 
-  /** One abroad that is being heard from may only be far away. */
-  private static final long ANSWERS_FROM_ABROAD_WITHIN_MS = 750;
-
   /** One shard's search for notes. It goes on for as long as a keeper has yet to answer. */
   private final class Search {
     final int shard;
@@ -103,13 +100,9 @@ public final class UnjournaledKeys {
     }
 
     private boolean worthWaiting(Object keeper, long ageMs) {
-      if (!(questions.get(tickets.get(keeper)) instanceof Question open && open.sent())) {
-        return false;
-      }
       return ageMs < ANSWERS_WITHIN_MS
-          || (keeper instanceof Integer region
-              && ageMs < ANSWERS_FROM_ABROAD_WITHIN_MS
-              && ownerInReach(region, shard) != null);
+          && questions.get(tickets.get(keeper)) instanceof Question open
+          && open.sent();
     }
 
     private boolean unanswered(Object keeper) {

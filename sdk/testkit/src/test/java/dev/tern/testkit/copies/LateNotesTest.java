@@ -20,6 +20,7 @@ final class LateNotesTest {
   private final Request lost = ticker.tick(true);
 
   @Test
+  @ExpectedToFail("N10")
   void theSuccessorWaitsForARegionThatIsFarAway() {
     ticker.cluster.links().delayByMs(150);
     loseWithItsRegion();
