@@ -3,11 +3,16 @@ package dev.tern.simulator.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.core.Limits;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** The script also checks that no write is lost. */
 final class LeaderBesideHostsTest {
+  /** A host may agree to lead, and die while that answer is on its way. No leader can know. */
+  private static final int IN_FLIGHT_MS = 10;
+
   @Test
   void leadershipFollowsMostOfAGroupsShards() {
     ScriptedStore.play(
@@ -26,6 +31,7 @@ final class LeaderBesideHostsTest {
 
   @Test
   void aHostThatHasJustDiedIsNotHandedTheGroup() {
+    List<StoreMachine> judged = new ArrayList<>();
     ScriptedStore.play(
         (cluster, _) -> {
           cluster.world.runForMs(8000);
@@ -35,10 +41,16 @@ final class LeaderBesideHostsTest {
           StoreMachine leader = ScriptedStore.leaderFirst(cluster).getFirst();
           if (leader != host) {
             host.halt(true);
-            assertThat(cluster.world.runUntil(() -> !ScriptedStore.leads(leader), 5000)).isFalse();
+            cluster.world.runForMs(IN_FLIGHT_MS);
+            if (ScriptedStore.leads(leader)) {
+              judged.add(host);
+              assertThat(cluster.world.runUntil(() -> !ScriptedStore.leads(leader), 5000))
+                  .isFalse();
+            }
             host.start();
           }
         });
+    assertThat(judged).hasSizeGreaterThan(ScriptedStore.TIMINGS / 2);
   }
 
   private static void host(StoreMachine machine, int count) {
