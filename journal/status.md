@@ -30,7 +30,7 @@ Wire 9, disk 9 and backup 8 are unreleased, and may still change. No data of the
 
 ## Measured
 
-All on one machine, which was three to five times overloaded.
+All on one machine, which was three to five times overloaded, unless said.
 
 | what | result | goal |
 | --- | --- | --- |
@@ -41,6 +41,7 @@ All on one machine, which was three to five times overloaded.
 | Fresh seeds of `TurnGateTest`, `TaskRacesTest`, `WorkMarksTest` and `--kind copies` | 2,000 each passed, each before later changes to the same code | thousands, on the last code |
 | Fresh seeds of `BegunTasksTest` | 1,350 passed | the same |
 | Fresh seeds of all kinds, and of `--kind recovery` | 400 and 150 passed, before the fixes of views, epochs and erasures. Those had 60 to 400 each, and N9 and N10 only 16 | the same |
+| `./tern test`, on `a297dfeb6`, with nothing beside it | 6,914 passed and 2 failed, in 1,572 s. Both were then mended. The whole has not run since | none fails; 900 s |
 
 ## Promises and checks that changed
 
