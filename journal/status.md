@@ -50,7 +50,7 @@ All on one machine, which was three to five times overloaded, unless said.
 - Three rare branches were reached by 1 or 2 seeds of 500 before, and hardly at all after the fixes. `SimulationTest` now demands each of seeds that aim at it, in place of the ordinary ones. A review found that somewhat weaker, since each such seed has one kind of fault.
 - `StarvedPresenceTest` first allowed 25 s for a leave, and now 38 s. It bounds no lateness closely.
 - A handover to a resident is a new alarm, which fails a seed.
-- `LeaderBesideHostsTest` no longer judges a hand-over that begins within 10 ms of its successor's death, since that one had already agreed. One timing of ten had shifted there. Most timings must still be judged.
+- `LeaderBesideHostsTest` no longer judges a hand-over that begins within 10 ms of its successor's death, since that one had already agreed. One timing of ten had shifted there. Most timings must still be judged. A review found it nearly as strict: it does not check that the successor had answered.
 - The simulator no longer repeats a call whose twin is unanswered, and its judge no longer excuses a refused update that was applied.
 
 ## Not run
