@@ -254,3 +254,8 @@ The machines differ, so no row is the gain of a change. Tern missed 1,062 window
 | Starved machines keep quiet shards | Five of 63 had over two cores stolen, and three of those still served. | Hand shards over warm, so that moving is cheap. |
 | A group for each node | It saves a round trip, but logs take 24 µs a call where they took 7. | One log, one commit and one witness message for a node. |
 | Failovers | 3.2 to 4.8 s | Trace the tasks that wait longest. Copies wait out a lease of 750 ms. |
+
+## The sixth question
+
+With a longer beat, one working loop a node and fewer questions about standbys, what does a call cost at full size, and how many are on time? How long does loading take?
+The data and its standbys need the disks of 63 servers, as before.
