@@ -32,6 +32,7 @@ const CHECKS = [
   check('planted-bugs', true, './tern mutate --compile-only'),
   check('runner', true, 'node --test tests/runner/*.test.mjs'),
   check('audit-checker', true, 'node --test tests/audit/check/*.test.mjs'),
+  check('speed-costs', true, 'node --test tools/bench/speed/*.test.mjs'),
   check('promises-self-test', true, './tern promises --self-test'),
   check('typescript', false, 'cd clients/typescript && npm ci --no-audit --no-fund && npm test'),
   check('quick-audit', false, './tern audit --quick'),

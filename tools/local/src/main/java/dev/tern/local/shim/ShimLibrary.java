@@ -14,7 +14,7 @@ import java.util.List;
 /** Compiles the shim from the sources beside this class, so that no binary has to be shipped. */
 public final class ShimLibrary {
   private static final List<String> SOURCES =
-      List.of("control.c", "journal.c", "disk.c", "isolation.c", "clock.c");
+      List.of("control.c", "journal.c", "disk.c", "isolation.c", "delay.c", "clock.c");
   private static final String HEADER = "shim.h";
 
   private ShimLibrary() {}

@@ -7,7 +7,7 @@
 #include <sys/mman.h>
 
 /* Other libraries may call a hook before this one has been set up. */
-static const struct control no_faults;
+static struct control no_faults;
 const volatile struct control *control = &no_faults;
 
 void *map_file(const char *variable, size_t bytes) {
@@ -23,6 +23,8 @@ void *map_file(const char *variable, size_t bytes) {
   syscall(SYS_close, fd);
   return memory;
 }
+
+void count_sync(void) { __atomic_fetch_add((int64_t *)&control->syncs, 1, __ATOMIC_RELAXED); }
 
 __attribute__((constructor)) static void set_up_control(void) {
   control = map_file("TERN_SHIM_CONTROL", sizeof(struct control));

@@ -9,9 +9,13 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Map;
+import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -40,6 +44,10 @@ class ShimIT {
   void start() throws IOException {
     data = Files.createDirectories(folder.resolve("data")).toRealPath();
     shim = new Shim(folder, data);
+    startPuppet(Map.of());
+  }
+
+  private void startPuppet(Map<String, String> environment) throws IOException {
     var builder =
         new ProcessBuilder(
             Path.of(System.getProperty("java.home"), "bin", "java").toString(),
@@ -52,6 +60,7 @@ class ShimIT {
             Puppet.class.getName(),
             data.toString());
     builder.environment().putAll(shim.beginRun(ShimLibrary.in(built), 0, 1));
+    builder.environment().putAll(environment);
     puppet = builder.redirectError(folder.resolve("errors").toFile()).start();
   }
 
@@ -183,6 +192,58 @@ class ShimIT {
     try (var server = new Socket(loopback, port, InetAddress.getByName(Shim.EMULATOR_SOURCE), 0)) {
       assertThat(echo(server, 5)).isEqualTo(5);
     }
+  }
+
+  @Test
+  void syncsAreCountedWhereTheBenchmarkReadsThem() throws IOException {
+    run("append x log", "sync log", "append y log", "sync log", "append z log");
+    var control = ByteBuffer.wrap(Files.readAllBytes(folder.resolve("shim.control")));
+    assertThat(control.order(ByteOrder.LITTLE_ENDIAN).getLong(48)).isEqualTo(2);
+  }
+
+  @Test
+  void sendsWaitOneDelayForAServerAndTwoForAClient() throws IOException, InterruptedException {
+    int port = echoWithDelay(Duration.ofMillis(120));
+    InetAddress loopback = InetAddress.getLoopbackAddress();
+    try (var client = new Socket(loopback, port);
+        var server = new Socket(loopback, port, InetAddress.getByName(Shim.EMULATOR_SOURCE), 0)) {
+      // A send may leave a sixth of the delay early.
+      assertThat(timeEcho(server)).isGreaterThan(Duration.ofMillis(100));
+      assertThat(timeEcho(client)).isGreaterThan(Duration.ofMillis(220));
+    }
+  }
+
+  @Test
+  void delayedBytesArriveWholeAndInOrderThoughTheSenderCloses()
+      throws IOException, InterruptedException {
+    var sent = new byte[1 << 16];
+    new Random(1).nextBytes(sent);
+    try (var client =
+        new Socket(InetAddress.getLoopbackAddress(), echoWithDelay(Duration.ofMillis(120)))) {
+      client.getOutputStream().write(sent);
+      client.shutdownOutput();
+      assertThat(client.getInputStream().readAllBytes()).isEqualTo(sent);
+    }
+  }
+
+  @Test
+  void aDelayThatIsNoNumberStopsTheNode() throws IOException, InterruptedException {
+    kill();
+    startPuppet(Map.of("TERN_SHIM_LAN_US", "1.3ms"));
+    assertThat(puppet.waitFor()).isEqualTo(1);
+    assertThat(folder.resolve("errors")).content().contains("must be a whole number", "1.3ms");
+  }
+
+  private int echoWithDelay(Duration delay) throws IOException, InterruptedException {
+    kill();
+    startPuppet(Map.of("TERN_SHIM_LAN_US", Long.toString(delay.toNanos() / 1000)));
+    return Integer.parseInt(ask("echo"));
+  }
+
+  private static Duration timeEcho(Socket socket) throws IOException {
+    long startNanos = System.nanoTime();
+    assertThat(echo(socket, 7)).isEqualTo(7);
+    return Duration.ofNanos(System.nanoTime() - startNanos);
   }
 
   private static int echo(Socket socket, int value) throws IOException {
