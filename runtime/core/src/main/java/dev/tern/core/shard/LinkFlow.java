@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * One actor's journal or pushes on their way to one region. What is confirmed is <i>released</i> up
  * to a position, that position is <i>cleared</i> by the standby's gate, and the {@link HostLink}
  * then pulls the messages. So the gate holds no bytes, and nothing is encoded before it can leave.
+ * A position keeps its place at the gate, however far behind the standby is.
  *
  * <p>A flow starts again when its link has been down, or the receiver's shard has changed hosts.
  * Silence, which counts only from when all has left, is a reason to ask and none to repeat much.
@@ -20,10 +21,16 @@ public abstract class LinkFlow implements HostLink.Source {
   /** So much costs no more to repeat than to ask after. */
   public static final int REPEATED_BYTES = 4 << 10;
 
-  /** The gate drops what has waited too long, or finds no room. */
-  private static final int RELEASE_AGAIN_MS = 1000;
+  /** Until its oldest wait at the gate is so old, each position that is released gets its own. */
+  private static final int PROMPT_MS = 1000;
 
-  /** Longer than the gate holds anything. */
+  /**
+   * From then on they lie one part in so many of that age apart. So their number grows only with
+   * the logarithm of the lag.
+   */
+  private static final int WAIT_PARTS = 16;
+
+  /** Whoever has it wakes it far more often, until he leaves memory. */
   private static final int ABANDONED_MS = 8000;
 
   protected final Shard shard;
@@ -34,7 +41,15 @@ public abstract class LinkFlow implements HostLink.Source {
   private @Nullable HostLink link;
   private boolean interrupted;
   private long released;
-  private long releasedAtMs;
+  private long wokenAtMs;
+  private long asked;
+  private long askedAtMs;
+  private boolean mustSurvive;
+  private int waits;
+
+  /** None of its waits at the gate began earlier. */
+  private long waitingSinceMs;
+
   private long cleared;
   private CommitStamp stamp = CommitStamp.NONE;
 
@@ -68,6 +83,7 @@ public abstract class LinkFlow implements HostLink.Source {
     if (to != region) {
       // The way within a region has no gate.
       released = 0;
+      asked = 0;
       cleared = 0;
       region = to;
     }
@@ -100,9 +116,7 @@ public abstract class LinkFlow implements HostLink.Source {
 
   /** Says that more may be able to leave. */
   public final void wake() {
-    if (cleared < released && shard.host().loop().millis() - releasedAtMs > RELEASE_AGAIN_MS) {
-      askGate();
-    }
+    askGate();
     if (link != null) {
       link.offer(this);
     }
@@ -116,10 +130,10 @@ public abstract class LinkFlow implements HostLink.Source {
     }
   }
 
-  /** Whether what it has may never leave, since nobody has it ask the gate again. */
+  /** Whether what it has may never leave, since nobody wakes it any more. */
   protected final boolean isAbandoned() {
     return shard.closed()
-        || (cleared < released && shard.host().loop().millis() - releasedAtMs > ABANDONED_MS);
+        || (cleared < released && shard.host().loop().millis() - wokenAtMs > ABANDONED_MS);
   }
 
   protected final long cleared() {
@@ -131,18 +145,46 @@ public abstract class LinkFlow implements HostLink.Source {
   }
 
   private void askGate() {
+    long nowMs = shard.host().loop().millis();
+    wokenAtMs = nowMs;
+    waitingSinceMs = waits == 0 ? nowMs : waitingSinceMs;
+    if (released <= cleared) {
+      return;
+    }
+    if (mustSurvive != (tellsOrder && shard.host().standby().orderMustSurvive(id))) {
+      mustSurvive = !mustSurvive; // Standbys have been turned on or off.
+    } else if (asked == released
+        || (waits > 0 && WAIT_PARTS * (nowMs - askedAtMs) < nowMs - waitingSinceMs - PROMPT_MS)) {
+      return;
+    }
     long position = released;
     CommitStamp latest = shard.witnesses().postmark();
-    releasedAtMs = shard.host().loop().millis();
-    shard.exit().whenMayLeave(region, tellsOrder ? id : null, () -> clear(position, latest));
+    asked = position;
+    askedAtMs = nowMs;
+    waits++;
+    shard
+        .exit()
+        .whenMayLeave(
+            region,
+            mustSurvive,
+            () -> position > cleared && !isAbandoned(),
+            () -> clear(position, latest, nowMs),
+            this::dropped);
   }
 
-  private void clear(long position, CommitStamp safe) {
+  private void clear(long position, CommitStamp safe, long sinceMs) {
+    waits--;
+    waitingSinceMs = sinceMs;
     if (position > cleared) {
       cleared = position;
       stamp = safe;
-      wake();
     }
+    wake();
+  }
+
+  private void dropped() {
+    waits--;
+    asked = 0;
   }
 
   private @Nullable HostLink way() {

@@ -15,8 +15,8 @@ import dev.tern.core.standby.HostStandby;
 import dev.tern.core.standby.StandbyGate;
 import dev.tern.core.store.LogVector;
 import java.util.Arrays;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which of a shard's messages and answers wait at the {@link StandbyGate}, and for what.
@@ -157,18 +157,19 @@ public final class ShardExit {
   }
 
   /**
-   * Runs an output once a message that was made now could leave for a region, or never if the gate
-   * drops it.
-   *
-   * @param orderOf the actor whose order the message would tell, if any
+   * Runs an output once a message that was made now could leave for a region, however late that is.
+   * The gate drops it only if it is no longer wanted.
    */
-  void whenMayLeave(int region, @Nullable ActorId orderOf, Runnable output) {
-    if (orderOf != null && standby.orderMustSurvive(orderOf)) {
-      gate.whenSurvives(gate.seen(), 0, output);
-    } else if (region == shard.host().cluster().region()) {
-      output.run();
+  void whenMayLeave(
+      int region,
+      boolean mustSurvive,
+      BooleanSupplier isWanted,
+      Runnable output,
+      Runnable ifDropped) {
+    if (mustSurvive || region != shard.host().cluster().region()) {
+      gate.whenSafeAtLast(mustSurvive, isWanted, output, ifDropped);
     } else {
-      gate.whenSafe(output, () -> {});
+      output.run();
     }
   }
 

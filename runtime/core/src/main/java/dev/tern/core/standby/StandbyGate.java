@@ -16,10 +16,9 @@ import dev.tern.core.store.Shipping;
 import dev.tern.core.store.ShippingProgress;
 import dev.tern.core.store.Store;
 import dev.tern.core.store.StoredNotice;
-import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  * standby or the spare holds all that the host has seen committed, so that no promotion takes back
  * its cause. In a region with no standby nothing ever waits.
  *
- * <p>What waits for too long, or finds no room, is dropped, as it would be in a cut.
+ * <p>What waits for too long, or finds no room, is dropped, as it would be in a cut. A {@linkplain
+ * #whenSafeAtLast wait that holds no bytes} is not, so a standby that advances ends it at any lag.
  */
 public final class StandbyGate {
   /** Longer than it takes to turn to the spare, or else to have the directory excuse both. */
@@ -52,9 +52,6 @@ public final class StandbyGate {
   private static final int POLL_AGAIN_MS = 20;
   private static final int SWEEP_MS = 500;
 
-  private record Held(
-      LogVector needs, long sinceMs, int bytes, Runnable output, Runnable dropped) {}
-
   /**
    * A message as it was when it came to the gate, since it may refer to buffers that are reused.
    */
@@ -68,8 +65,8 @@ public final class StandbyGate {
   private final Loop loop;
   private final Store store;
   private final Routes routes;
-  private final ArrayDeque<Held> leaving = new ArrayDeque<>();
-  private final ArrayDeque<Held> surviving = new ArrayDeque<>();
+  private final GateQueue leaving;
+  private final GateQueue surviving;
   private final BitSet polling = new BitSet();
   private Standby plan = Standby.NEVER;
 
@@ -88,7 +85,7 @@ public final class StandbyGate {
 
   private Runnable onWornOut = () -> {};
   private final ByteBudget held;
-  private long dropped;
+  private long refused;
   private boolean sweeping;
   private int early;
   private long firstTicket;
@@ -100,6 +97,8 @@ public final class StandbyGate {
     this.loop = loop;
     this.store = store;
     this.routes = routes;
+    this.leaving = new GateQueue(held, this::isSafe);
+    this.surviving = new GateQueue(held, this::survives);
     routes.onChange(this::topologyChanged);
   }
 
@@ -161,9 +160,9 @@ public final class StandbyGate {
     onWornOut = listener;
   }
 
-  /** How long the oldest output for another region has waited, or 0 if there is none. */
+  /** How long the oldest output for another region has waited, up to the longest wait; or 0. */
   public long waitedMs() {
-    return leaving.peek() instanceof Held oldest ? loop.millis() - oldest.sinceMs() : 0;
+    return leaving.waitedMs(loop.millis());
   }
 
   /** Whether the oldest output has waited longer than a standby takes that keeps up. */
@@ -178,7 +177,7 @@ public final class StandbyGate {
 
   /** A running count of the outputs that were dropped. */
   public long dropped() {
-    return dropped;
+    return refused + leaving.dropped() + surviving.dropped();
   }
 
   /** Runs one of the two, perhaps in this turn: the first once all that is seen by now is safe. */
@@ -196,6 +195,24 @@ public final class StandbyGate {
       output.run();
     } else {
       hold(surviving, needs, bytes, output, () -> {});
+    }
+  }
+
+  /**
+   * As {@link #whenSafe}, but it takes no room and waits for as long as it is wanted. The caller
+   * bounds how many it has waiting.
+   *
+   * @param mustSurvive whether there must be a standby to promote, too
+   */
+  public void whenSafeAtLast(
+      boolean mustSurvive, BooleanSupplier isWanted, Runnable output, Runnable ifDropped) {
+    LogVector needs = seen();
+    if (mustSurvive ? survives(needs) : isSafe(needs)) {
+      output.run();
+    } else {
+      add(
+          mustSurvive ? surviving : leaving,
+          new GateQueue.Held(needs, loop.millis(), 0, output, ifDropped, isWanted));
     }
   }
 
@@ -287,22 +304,28 @@ public final class StandbyGate {
   }
 
   private boolean hold(
-      ArrayDeque<Held> queue, LogVector needs, int bytes, Runnable output, Runnable ifDropped) {
+      GateQueue queue, LogVector needs, int bytes, Runnable output, Runnable ifDropped) {
     // What waits for a standby that there may not be must leave room for the rest.
     if (queue == leaving ? held.exceeded() : held.halfUsed()) {
-      dropped++;
+      refused++;
       return false;
     }
-    queue.add(new Held(needs, loop.millis(), bytes + OVERHEAD_BYTES, output, ifDropped));
-    held.take(bytes + OVERHEAD_BYTES);
-    if (!wanted.covers(needs) || polling.isEmpty()) {
-      wanted = wanted.merge(needs);
+    long nowMs = loop.millis();
+    add(
+        queue,
+        new GateQueue.Held(needs, nowMs, bytes + OVERHEAD_BYTES, output, ifDropped, () -> false));
+    return true;
+  }
+
+  private void add(GateQueue queue, GateQueue.Held it) {
+    queue.add(it);
+    if (!wanted.covers(it.needs()) || polling.isEmpty()) {
+      wanted = wanted.merge(it.needs());
       poll();
     }
-    if (queue.size() == 1 && !sweeping) {
+    if (!sweeping) {
       sweepLater();
     }
-    return true;
   }
 
   private void topologyChanged() {
@@ -355,15 +378,8 @@ public final class StandbyGate {
   }
 
   private void release() {
-    release(leaving, this::isSafe);
-    release(surviving, this::survives);
-  }
-
-  private void release(ArrayDeque<Held> queue, Predicate<LogVector> met) {
-    dropOld(queue);
-    while (!queue.isEmpty() && met.test(queue.element().needs())) {
-      take(queue).output().run();
-    }
+    leaving.release(loop.millis());
+    surviving.release(loop.millis());
   }
 
   private void sweepLater() {
@@ -374,26 +390,14 @@ public final class StandbyGate {
   private void sweep() {
     sweeping = false;
     release();
+    leaving.sweep();
+    surviving.sweep();
     farBehindSinceMs = farBehind() ? Math.min(farBehindSinceMs, loop.millis()) : Long.MAX_VALUE;
     if (wornOut()) {
       onWornOut.run();
     }
-    if (held.usedBytes() > 0 && !sweeping) {
+    if (!(leaving.isEmpty() && surviving.isEmpty()) && !sweeping) {
       sweepLater();
     }
-  }
-
-  private void dropOld(ArrayDeque<Held> queue) {
-    long nowMs = loop.millis();
-    while (!queue.isEmpty() && nowMs - queue.element().sinceMs() > LONGEST_WAIT_MS) {
-      dropped++;
-      take(queue).dropped().run();
-    }
-  }
-
-  private Held take(ArrayDeque<Held> queue) {
-    Held first = queue.remove();
-    held.take(-first.bytes());
-    return first;
   }
 }
