@@ -98,8 +98,8 @@ public final class BufferedTables implements Tables {
 
   private record Listing(int shard, byte[] from, byte[] to, List<byte[]> keys) {}
 
-  /** A key of the system shard that a base lacks. A base never changes. */
-  private record Miss(RocksDatabase.View base, byte[] key) {}
+  /** What a base has under a key of the system shard. A base never changes. */
+  private record SystemRow(RocksDatabase.View base, byte[] key, byte @Nullable [] value) {}
 
   private static final byte[] LOWEST_KEY = new byte[0];
   private static final long UNUSED_MEMTABLE_BYTES = 1 << 20;
@@ -108,6 +108,8 @@ public final class BufferedTables implements Tables {
    * A fold takes a third of the time that its overlay took to fill, but goes no slower than 8 MB/s.
    */
   private static final long FOLD_NANOS_A_BYTE = 125;
+
+  private static final int MOST_KEPT_ROW_BYTES = 4096;
 
   private static final int KEYS_A_STEP = 256;
 
@@ -135,7 +137,7 @@ public final class BufferedTables implements Tables {
   /** Changed only under this object's monitor, by the writer and by a fold. */
   private volatile Layers layers;
 
-  private volatile @Nullable Miss lastMiss;
+  private volatile @Nullable SystemRow lastSystemRow;
   private long openedNanos = System.nanoTime();
 
   /** Set once half an entry is in the open overlay, which must then never be folded. */
@@ -245,19 +247,19 @@ public final class BufferedTables implements Tables {
         change, KeyChange.showsThrough(change) ? getBelowOpen(seen, depth + 1, shard, key) : null);
   }
 
-  /** Each entry asks for a row of the system shard that most groups never have. */
+  /** Each entry asks for a row of the system shard that most groups never write. */
   private byte @Nullable [] getBeneath(RocksDatabase.View base, int shard, byte[] key)
       throws IOException {
     boolean system = shard == Store.SYSTEM_SHARD;
     if (system
-        && lastMiss instanceof Miss miss
-        && miss.base.equals(base)
-        && Arrays.equals(miss.key, key)) {
-      return null;
+        && lastSystemRow instanceof SystemRow last
+        && last.base.equals(base)
+        && Arrays.equals(last.key, key)) {
+      return last.value == null ? null : last.value.clone();
     }
     byte[] value = database.get(base, RocksDatabase.rowKey(shard, key));
-    if (system && value == null) {
-      lastMiss = new Miss(base, key.clone());
+    if (system && (value == null || value.length <= MOST_KEPT_ROW_BYTES)) {
+      lastSystemRow = new SystemRow(base, key.clone(), value == null ? null : value.clone());
     }
     return value;
   }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tern.core.store.Commit.Operation;
+import dev.tern.core.store.Store;
 import dev.tern.core.store.Store.Page;
 import dev.tern.store.raft.config.StoreSettings.WritePath;
 import dev.tern.store.raft.group.CorruptData;
@@ -14,6 +15,7 @@ import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -120,6 +122,29 @@ class TablesTest {
         assertThat(get(tables, key)).isEqualTo(model.get(key));
       }
       assertThat(scanAll(tables, "", "z", 1000)).containsExactlyElementsOf(model.entrySet());
+    }
+  }
+
+  @Test
+  void aRememberedRowOfTheSystemShardFollowsItsWritesAndFolds() throws IOException {
+    Random random = new Random(3);
+    TreeMap<String, String> model = new TreeMap<>();
+    try (Tables tables = open(WritePath.FOLDED, "live")) {
+      for (int index = 1; index <= 400; index++) {
+        Write write = new Write(Operation.values()[random.nextInt(3)], "k" + index % 2, "v");
+        apply(tables, Store.SYSTEM_SHARD, index, write);
+        change(model, write);
+        if (random.nextInt(8) == 0) {
+          tables.flush();
+        }
+        for (String key : List.of("k0", "k0", "k1", "k0")) {
+          byte[] value = tables.get(Store.SYSTEM_SHARD, bytes(key));
+          assertThat(value == null ? null : text(value)).isEqualTo(model.get(key));
+          if (value != null) {
+            Arrays.fill(value, (byte) 0); // It is the reader's own.
+          }
+        }
+      }
     }
   }
 
@@ -335,10 +360,15 @@ class TablesTest {
   }
 
   private static void apply(Tables tables, long index, Write... writes) throws IOException {
+    apply(tables, SHARD, index, writes);
+  }
+
+  private static void apply(Tables tables, int shard, long index, Write... writes)
+      throws IOException {
     tables.apply(
         index,
         writer -> {
-          writer.batch(SHARD, new ShardState(1, 1, index));
+          writer.batch(shard, new ShardState(1, 1, index));
           for (Write write : writes) {
             int keyLength = write.key().length();
             byte[] both = bytes(write.key() + write.value());
