@@ -7,8 +7,8 @@ package dev.tern.core.shard;
  * The clocks only save work: no answer depends on them.
  *
  * <p>A round costs the same whatever it carries, so the beat is long while calls have time to spare
- * and waiting gathers more of them. journal/commit-path.md and journal/cost-of-a-beat.md have the
- * figures.
+ * and waiting gathers more of them. journal/commit-path.md, journal/cost-of-a-beat.md and
+ * journal/far-beat.md have the figures.
  */
 final class CommitPacer {
   private static final long LONGEST_BEAT_NANOS = 50_000_000;
@@ -66,6 +66,13 @@ final class CommitPacer {
   private final long longIntervalNanos;
   private final BeatLateness longBeat;
   private final BeatLateness middleBeat;
+
+  /** As long as the middle one, for distant replicas. */
+  private final BeatLateness farBeat;
+
+  /** The short beat for distant replicas. By default every other one falls on a far beat. */
+  private final long hurriedNanos;
+
   private double meanEarlyOutputs;
   private double meanOutputs;
   private boolean callsOverlap;
@@ -94,9 +101,11 @@ final class CommitPacer {
     this.intervalNanos = intervalNanos;
     this.longIntervalNanos = longIntervalNanos;
     double callNanos = LONG_BEATS_A_CALL * longIntervalNanos;
-    this.longBeat = new BeatLateness(longIntervalNanos, intervalNanos, callNanos);
-    this.middleBeat =
-        new BeatLateness((intervalNanos + longIntervalNanos) / 2, intervalNanos, callNanos);
+    long middleNanos = (intervalNanos + longIntervalNanos) / 2;
+    this.hurriedNanos = Math.max(intervalNanos / 2, Math.min(intervalNanos, DISTANT_NANOS));
+    this.longBeat = BeatLateness.near(longIntervalNanos, intervalNanos, callNanos);
+    this.middleBeat = BeatLateness.near(middleNanos, intervalNanos, callNanos);
+    this.farBeat = BeatLateness.far(middleNanos, hurriedNanos, callNanos);
     this.dozedForNanos = longAgoNanos();
   }
 
@@ -143,10 +152,12 @@ final class CommitPacer {
     slow = meanCommitNanos > (slow ? intervalNanos * 5 / 4 : intervalNanos * 3 / 2);
     longBeat.committed(tookNanos, host.loop().busyShare());
     middleBeat.committed(tookNanos, host.loop().busyShare());
+    // The caller is taken to be as far away as the replicas.
+    farBeat.committed(tookNanos + checkFloorNanos, host.loop().busyShare());
     judgeDistance();
   }
 
-  /** Notes how many outputs the open commit had when one that carried so many was confirmed. */
+  /** Notes how many outputs later commits had when one that carried so many was confirmed. */
   void gathered(int earlyOutputs, int carriedOutputs) {
     meanEarlyOutputs += (earlyOutputs - meanEarlyOutputs) * AWAKE_ONE_IN / 64;
     meanOutputs += (carriedOutputs - meanOutputs) * AWAKE_ONE_IN / 64;
@@ -201,15 +212,19 @@ final class CommitPacer {
 
   /** Whether waiting gathers more calls, and most of them have the time for it. */
   boolean gathers() {
+    return callsKeepComing() && !distant && !slow;
+  }
+
+  private boolean callsKeepComing() {
     // Only commits are measured, so what they showed says nothing of later callers who only read.
     boolean writing = host.loop().nanos() - committedAtNanos < 4 * longIntervalNanos;
-    return writing && !distant && !slow && callsOverlap;
+    return writing && callsOverlap;
   }
 
   /**
    * Notes how long a fence check took. It needs no sync, so if it takes milliseconds, the replicas
-   * are distant. A longer beat would then shorten no queue, and calls have less time to spare, so
-   * the beat is halved. Far longer checks mean overload, which that would make worse.
+   * are distant. Calls then have less time to spare, so neither the long beat nor the short one is
+   * as long. Far longer checks mean overload, which a shorter beat would make worse.
    */
   void checked(long tookNanos) {
     meanCheckNanos += (Math.min(tookNanos, 6 * DISTANT_NANOS) - meanCheckNanos) / 64;
@@ -266,7 +281,9 @@ final class CommitPacer {
 
   private long beatNanos() {
     if (distant) {
-      return Math.max(intervalNanos / 2, Math.min(intervalNanos, DISTANT_NANOS));
+      boolean unhurried =
+          longIntervalNanos > intervalNanos && callsKeepComing() && farBeat.leavesTime();
+      return unhurried ? farBeat.beatNanos : hurriedNanos;
     }
     if (unhurried()) {
       return longBeat.leavesTime() ? longBeat.beatNanos : middleBeat.beatNanos;

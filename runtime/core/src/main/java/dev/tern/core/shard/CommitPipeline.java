@@ -405,7 +405,7 @@ public final class CommitPipeline {
       if (cadence.staysAwakeAfter(flight.sealedNanos)) {
         int carried = flight.gate.size();
         // After the calls that this turn has read.
-        host.loop().schedule(0, () -> cadence.gathered(gate.size(), carried));
+        host.loop().schedule(0, () -> cadence.gathered(unconfirmedOutputs(), carried));
       }
       // Quick to fall and slow to rise, so that one hiccup does not slow the commits after it.
       typicalNanos = Math.min(tookNanos, typicalNanos + typicalNanos / 4 + 100_000);
@@ -426,6 +426,10 @@ public final class CommitPipeline {
     }
     reads.confirmed(flight.gate);
     flight.gate.open();
+  }
+
+  private int unconfirmedOutputs() {
+    return gate.size() + flights.stream().mapToInt(it -> it.gate.size()).sum();
   }
 
   /** A miscount ends the epochs of the shards that were counted, and the lane goes on. */

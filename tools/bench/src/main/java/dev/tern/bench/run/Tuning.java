@@ -22,6 +22,9 @@ final class Tuning {
   /** A call's three round trips between zones, on a bad day. */
   private static final double NETWORK_MS = 7.5;
 
+  /** For a deadline this long, hosts choose their own beat where the replicas are distant. */
+  private static final double USUAL_DEADLINE_MS = 20;
+
   /** What a run with default settings may set: the size of a node, and who may reach it. */
   private static final Pattern NOT_TUNING =
       Pattern.compile(
@@ -35,7 +38,7 @@ final class Tuning {
   }
 
   static Map<String, Object> acrossMachines(Workload workload, Map<String, Object> askedFor) {
-    return settings(workload, NETWORK_MS, askedFor);
+    return settings(workload, tightestMs(workload) < USUAL_DEADLINE_MS ? NETWORK_MS : 0, askedFor);
   }
 
   /** Only what was asked for, which must not be tuning. */
@@ -57,14 +60,17 @@ final class Tuning {
     return settings;
   }
 
+  private static double tightestMs(Workload workload) {
+    return workload.ops().stream()
+        .filter(op -> !op.kind().multiInstance())
+        .mapToDouble(Op::deadlineMs)
+        .min()
+        .orElse(Double.POSITIVE_INFINITY);
+  }
+
   private static Map<String, Object> settings(
       Workload workload, double networkMs, Map<String, Object> askedFor) {
-    double tightestMs =
-        workload.ops().stream()
-            .filter(op -> !op.kind().multiInstance())
-            .mapToDouble(Op::deadlineMs)
-            .min()
-            .orElse(Double.POSITIVE_INFINITY);
+    double tightestMs = tightestMs(workload);
     double intervalUs =
         1000 * INTERVAL_SHARE * (tightestMs - networkMs - workload.storage().syncMs().p99());
     Map<String, Object> settings = withStallsLogged(askedFor);
