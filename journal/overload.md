@@ -167,7 +167,7 @@ A repeat whose verdict is in the archive is refused while such reads queue for o
 | The measured rate, times a target wait | Not built. It needs the wait of an idle actor, which a slow disk or a move changes, and it then spirals down. |
 | **No bound until the host refuses, and then nine calls for eight that end** | Chosen. It assumes no rate or distance, and costs nothing in calm. |
 
-Only refusals for lack of time close it (`LackOfTime`). One for a limit, such as full reminders, may depend on the call, so it gives its room back.
+Only refusals that say that the host is behind close it (`LackOfTime`). One for a limit, such as full reminders, may depend on the call, so it gives its room back.
 It is kept for each method, since a copy whose journal is full still answers queries. Its first version forgot after 500 ms. A window that has been emptied takes about eight waits of 100 ms to fill the line again, so it lapsed each time, and the host was sent twice what it finished.
 
 **A call bears its deadline** (`CallDeadline`). The region's date may be seconds off, so the call has its sender's own time, and what is left. A host takes the quickest call of a connection in the last 5 to 10 s to have come at once (`CallerClocks`).

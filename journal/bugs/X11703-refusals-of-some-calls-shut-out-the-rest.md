@@ -8,8 +8,8 @@
 
 **Cause** A gateway counted every refusal of the cause `OVERLOADED` towards the method's window, also those that depend on the call. A refused call took room and gave none back, so the window shrank to its 50 probes a second.
 
-**Fix** Only the four refusals of `LackOfTime` close a window or keep it closed. A call that ends with another refusal of that cause gives its room back (`ActorWindows`).
+**Fix** Only the refusals of `LackOfTime` close a window or keep it closed. A call that ends with another refusal of that cause gives its room back (`ActorWindows`).
 
-**Cost** Refusals for memory or for the store's queues close no window either. The host makes each of those itself.
+**Cost** Refusals for memory closed no window either, which was [X12001](X12001-cheap-updates-closed-no-window.md).
 
 **Test** `RefusalsAtAGatewayTest`.

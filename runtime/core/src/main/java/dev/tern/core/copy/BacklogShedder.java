@@ -1,10 +1,12 @@
 package dev.tern.core.copy;
 
 import dev.tern.api.spi.Answer;
+import dev.tern.core.budget.ByteBudget;
 import dev.tern.core.call.CallerNames;
 import dev.tern.core.call.LackOfTime;
 import dev.tern.core.call.LoadShares;
 import dev.tern.core.shard.CallAttempt;
+import dev.tern.core.shard.HostContext;
 import dev.tern.core.shard.HostStats;
 import org.jspecify.annotations.Nullable;
 
@@ -13,8 +15,9 @@ import org.jspecify.annotations.Nullable;
  * those cost, so the line would grow until every call ran just as its time ended.
  *
  * <p>A burst only waits, and so does a backlog that formed while the copy could not serve. Once the
- * copy has been at work on its line for long, and calls still come to the head nearly too late, it
- * refuses those that it cannot serve promptly, until all has been calm for a moment.
+ * copy has been at work on its line for long, and calls still come to the head nearly too late, or
+ * the line has filled the host's memory for calls, it refuses those that it cannot serve promptly,
+ * until all has been calm for a moment.
  */
 final class BacklogShedder {
   private static final Answer SHED = LackOfTime.OF_ACTOR;
@@ -33,6 +36,7 @@ final class BacklogShedder {
   private static final long LONGEST_GAP_MS = 250;
 
   private final HostStats stats;
+  private final ByteBudget inHand;
   private long atWorkMs;
   private long lastTurnMs;
   private long shedAtMs;
@@ -40,8 +44,9 @@ final class BacklogShedder {
   /** Null unless it is shedding. */
   private @Nullable LoadShares callers;
 
-  BacklogShedder(HostStats stats) {
-    this.stats = stats;
+  BacklogShedder(HostContext host) {
+    this.stats = host.stats();
+    this.inHand = host.budgets().unanswered();
   }
 
   /**
@@ -58,7 +63,7 @@ final class BacklogShedder {
     if (callers != null && nowMs - shedAtMs > CALM_AFTER_MS) {
       callers = null;
     }
-    if (callers == null && !late) {
+    if (callers == null && !late && !(atWorkMs > WAIT_WHILE_SHEDDING_MS && inHand.exceeded())) {
       return;
     }
     callers = callers == null ? new LoadShares(nowMs * 1_000_000) : callers;

@@ -206,7 +206,7 @@ final class HeldCalls {
 
   private void serveOldest() {
     Held oldest = held.remove();
-    shedder = shedder == null ? new BacklogShedder(shard.host().stats()) : shedder;
+    shedder = shedder == null ? new BacklogShedder(shard.host()) : shedder;
     serve(oldest.attempt(), oldest.news(), oldest.arrivedMs());
   }
 

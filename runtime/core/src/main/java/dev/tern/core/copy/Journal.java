@@ -6,6 +6,7 @@ import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
 import dev.tern.core.Check;
 import dev.tern.core.activation.Activation;
+import dev.tern.core.call.LackOfTime;
 import dev.tern.core.link.ShardMessage.Push;
 import dev.tern.core.link.ShardMessage.Received;
 import dev.tern.core.sequencer.UpdateBatch;
@@ -140,9 +141,7 @@ final class Journal {
     if (totalBytes > MAX_BYTES
         || (throttle.refuses(accepted - resolved, waitedMs(), nowMs)
             && !shard.pipeline().stalled())) {
-      return new Answer.Refused(
-          Answer.Cause.OVERLOADED,
-          "too many of this actor's updates await its sequencer; try again later");
+      return LackOfTime.OF_SEQUENCER;
     }
     return shard.backlog();
   }

@@ -113,7 +113,7 @@ final class StreamQueues {
   /** The streams that can go on, each in its turn. */
   private final class Resumed {
     final LongLinkedOpenHashSet streams = new LongLinkedOpenHashSet(1);
-    private final BacklogShedder shedder = new BacklogShedder(shard.host().stats());
+    private final BacklogShedder shedder = new BacklogShedder(shard.host());
     private final Activation copy;
     private boolean sliceDue;
     private long sliceEndsNanos;

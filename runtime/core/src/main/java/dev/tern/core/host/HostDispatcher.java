@@ -14,6 +14,7 @@ import dev.tern.core.access.AuthorizedConnection;
 import dev.tern.core.budget.ByteBudget;
 import dev.tern.core.call.CallDeadline;
 import dev.tern.core.call.CallMessage;
+import dev.tern.core.call.LackOfTime;
 import dev.tern.core.call.UpdateReceipt;
 import dev.tern.core.data.StateQuery;
 import dev.tern.core.effects.LetterBatch;
@@ -431,8 +432,7 @@ final class HostDispatcher {
     }
     if (ownAttempts.full()) {
       context.stats().refused(Answer.Cause.OVERLOADED);
-      return new Answer.Refused(
-          Answer.Cause.OVERLOADED, "this host has too many calls in hand; slow down");
+      return LackOfTime.FOR_CALLS_IN_HAND;
     }
     return null;
   }

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.api.View;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
+import dev.tern.core.call.LackOfTime;
 import dev.tern.core.caller.Caller;
 import dev.tern.core.caller.CallerSettings;
+import dev.tern.core.host.HostSettings;
 import dev.tern.core.port.Loop;
 import dev.tern.core.schema.Catalog;
 import dev.tern.core.shard.HostStats.Event;
@@ -14,6 +16,7 @@ import dev.tern.core.store.Store;
 import dev.tern.testkit.cluster.RegionShape;
 import dev.tern.testkit.cluster.SimClient;
 import dev.tern.testkit.cluster.SimCluster;
+import dev.tern.testkit.cluster.SimNode;
 import dev.tern.testkit.cluster.SimRegion;
 import dev.tern.testkit.cluster.Wiring;
 import dev.tern.testkit.world.World;
@@ -56,12 +59,18 @@ final class HotActorOverloadTest {
     }
   }
 
+  private long workBytes;
   private final World world = new World(1);
   private final SimCluster cluster =
       new SimCluster(
           world,
           new Catalog(List.of(KilnType.INSTANCE, SharedKilnType.INSTANCE)),
           new Wiring() {
+            @Override
+            public HostSettings settings(HostSettings defaults) {
+              return workBytes == 0 ? defaults : defaults.withWorkBytes(workBytes);
+            }
+
             @Override
             public Store store(Store store, Loop loop) {
               Effort.LOOPS.add(loop);
@@ -139,6 +148,33 @@ final class HotActorOverloadTest {
     assertThat(surge.count(Answer.InDoubt.class)).isZero();
     assertThat(attempts).isLessThan(2 * surge.served());
     assertThat(after.served()).isEqualTo(3 * CALM);
+  }
+
+  /** So do cheap calls with all the memory that a host ever gives them. */
+  @ParameterizedTest
+  @ValueSource(ints = {192, 256, 384})
+  void alsoWhereTheLineFillsTheMemoryForCallsBeforeAnyIsLate(int workKib) {
+    workBytes = workKib << 10;
+    var before = List.copyOf(Effort.LOOPS);
+    for (SimNode node : region.nodes()) {
+      node.crash();
+      node.start();
+    }
+    Effort.LOOPS.removeIf(before::contains);
+    runsTakeTime();
+    gateway.caller().boundOverloadedActors();
+    Consumer<Consumer<Answer>> call =
+        to -> gateway.caller().call(SHARED, gateway.caller().newStream(), to);
+    offer(SURGE, 2, call);
+    long attemptsBefore = cluster.count(Event.CALL);
+
+    Tally surge = offer(SURGE, 10, call);
+    long attempts = cluster.count(Event.CALL) - attemptsBefore;
+    world.runForMs(2000);
+
+    assertThat(surge.served()).isGreaterThan(10 * CALM);
+    assertThat(attempts).isLessThan(2 * surge.served());
+    assertThat(surge.answers).contains(LackOfTime.OF_ACTOR);
   }
 
   @Test

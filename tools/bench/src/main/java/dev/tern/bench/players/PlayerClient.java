@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One player's calls and its watches, which it carries from one socket to the next as the
- * TypeScript client does. Use it only on its loop.
+ * TypeScript client does. It gives a call up when its refusal is final, but keeps no budget of
+ * retries itself. Use it only on its loop.
  */
 public final class PlayerClient {
   /** For a call's first answer, across all its attempts. */
@@ -236,7 +237,11 @@ public final class PlayerClient {
         doubtful |= answer instanceof Answer.InDoubt;
         trouble = reply.path("reason").asText();
         int before = attempts;
-        loop.scheduleMs(PlayerConnection.backoffMs(loop, ++failures), () -> retry(before));
+        if (reply.path("final").asBoolean()) {
+          end(doubtful ? new Answer.InDoubt(trouble) : answer);
+        } else {
+          loop.scheduleMs(PlayerConnection.backoffMs(loop, ++failures), () -> retry(before));
+        }
       } else if (!reply.has("receipt")) {
         end(
             doubtful && answer instanceof Answer.Invalid it
