@@ -6,149 +6,209 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads a log for a standby that is far behind, in {@link PrunedSpan}s where that halves what is
- * sent. All that leaves the region waits for it meanwhile, and most of what a hot actor writes is
- * replaced within a second. See journal/catching-up.md.
+ * Prunes the log that a standby lacks while it is away or far behind, and makes a {@link PrunedRun}
+ * of it where that halves what is sent. All that leaves the region waits for the standby meanwhile,
+ * and most of what a hot actor writes is replaced within a second. See journal/catching-up.md.
  *
- * <p>A pruned span has only entries whose needs in other groups are stored already. So any
- * promotion that finds it applies all of it, and its positions count as any others do.
+ * <p>A run has only entries whose needs in other groups are stored already. So any promotion that
+ * finds it applies all of it, and its positions count as any others do. Until they are stored the
+ * log is sent as it is, so no two groups wait for each other.
  */
 final class CatchUpReader {
   /** A holder that is less behind has too little to gain. */
   private static final int BEHIND_MS = 1000;
 
-  /** A span has no more than so many times its bound of the log, so that the first leaves soon. */
-  private static final int MOST_GAIN = 8;
-
-  private static final int SLOW_SPAN_MS = 2000;
+  /** A standby applies a run in one step. */
+  private static final int LONGEST_RUN_BYTES = 128 << 20;
 
   /** After an attempt that came to nothing, so many times as much is sent as it is. */
   private static final int PLAIN_PARTS = 4;
 
-  /** So much is read in one turn. */
-  private static final int SLICE_BYTES = 2 << 20;
+  /**
+   * What is sent beside a draft is in the way of the run, and of the groups that it waits for. So
+   * only one part in so many of that may be on its way.
+   */
+  private static final int TRICKLE_PARTS = 4;
 
-  /** One span in the making. */
+  /** So much is read in one turn. */
+  private static final int SLICE_BYTES = 1 << 20;
+
+  /** One run in the making. */
   private static final class Draft {
     final long after;
-    final long mostBytes;
     final PrunedSpan pruned = new PrunedSpan();
-
-    /** Null while it has nothing. */
-    @Nullable LogPoint end;
-
+    LogPoint end;
     long readBytes;
-    boolean done;
 
-    Draft(long after, long mostBytes) {
+    /** How much of the log has been sent as it is since it was begun. */
+    long passedBytes;
+
+    boolean reading;
+
+    /** Whether the feed has had room for it. It then takes on no needs that are not stored. */
+    boolean wanted;
+
+    Draft(long after) {
       this.after = after;
-      this.mostBytes = mostBytes;
+      this.end = new LogPoint(after, 0);
+    }
+
+    boolean halves() {
+      return 2 * pruned.keptBytes() < readBytes - passedBytes;
     }
   }
 
   private final Loop loop;
   private final ShippedLog log;
-  private final int group;
-  private final int foundingGroups;
+  private final ShippedGroup group;
+  private final long mostBytes;
   private final Supplier<LogVector> stored;
   private final Runnable ready;
   private @Nullable Draft draft;
 
+  /** It is kept until the standby holds it. */
+  private @Nullable PrunedRun run;
+
   /** So much is sent as it is, before the next attempt. */
   private long plainBytes;
 
-  /**
-   * The most that the holder has taken in a second, which bounds a span. One that was much longer
-   * on its way would have the holder taken for silent.
-   */
-  private long mostTakenBytes;
-
-  private long second;
-  private long takenInSecond;
-
-  /** {@code ready} runs, in a turn of its own, once a span that was asked for can be read. */
-  CatchUpReader(ShippedGroup shipped, Supplier<LogVector> stored, Runnable ready) {
-    this.loop = shipped.loop();
-    this.log = shipped.log();
-    this.group = shipped.number();
-    this.foundingGroups = shipped.plan().groups();
+  /** {@code ready} runs, in a turn of its own, when there may be more to send. */
+  CatchUpReader(ShippedGroup group, Supplier<LogVector> stored, Runnable ready) {
+    this.loop = group.loop();
+    this.log = group.log();
+    this.group = group;
     this.stored = stored;
     this.ready = ready;
+    long share = log.runBytes() / Math.max(2, group.plan().allGroups());
+    this.mostBytes = Math.clamp(share, log.windowBytes() * 3L / 4, LONGEST_RUN_BYTES);
   }
 
-  /** Whether it is making a span that follows the position, and so has none to {@link #read}. */
-  boolean isBusyAfter(long after, long lagMs) {
-    if (draft != null && draft.after != after) {
+  /**
+   * Begins a draft of what follows a position, or reads on. Call it whenever anything has changed.
+   *
+   * @param hasRoom whether the feed could send now
+   */
+  void follow(long sent, long lagMs, boolean hasRoom) {
+    if (draft != null && (sent < draft.after || (sent > draft.end.position() && !draft.reading))) {
       draft = null;
     }
-    if (draft == null && lagMs > BEHIND_MS && plainBytes <= 0) {
-      Draft begun =
-          new Draft(
-              after, Math.clamp(mostTakenBytes, HolderFeed.SPAN_BYTES, log.windowBytes() * 3L / 4));
-      draft = begun;
-      loop.schedule(0, () -> extend(begun));
+    if (draft == null
+        && lagMs > BEHIND_MS
+        && plainBytes <= 0
+        && sent < log.end()
+        && runAfter(sent) == null) {
+      draft = new Draft(sent);
+      read(draft);
+    } else if (draft instanceof Draft it && !it.reading) {
+      it.wanted |= hasRoom;
+      if ((it.wanted || isFull(it)) && !it.halves()) {
+        giveUp(it);
+      } else if (it.wanted ? isStored(it) : !isFull(it) && it.end.position() < log.end()) {
+        read(it);
+      }
     }
-    return draft != null && !draft.done;
   }
 
-  /** As {@link LogSpans#read}, but a pruned span may pass {@code maxBytes}. */
-  @Nullable LogSpan read(long after, int maxBytes) {
-    Draft made = draft;
+  /** The run that has what follows a position, if there is one. */
+  @Nullable PrunedRun runAfter(long sent) {
+    return run != null && run.goesOnFrom(sent) ? run : null;
+  }
+
+  /** How much may be on its way when more of the log is sent as it is. */
+  long plainWindow(int windowBytes) {
+    if (draft == null) {
+      return windowBytes;
+    }
+    return draft.reading && draft.wanted
+        ? 0
+        : Math.min(windowBytes, 1 + draft.passedBytes / TRICKLE_PARTS);
+  }
+
+  void sentPlain(long bytes) {
+    plainBytes -= bytes;
+    if (draft != null) {
+      draft.passedBytes += bytes;
+    }
+  }
+
+  /** Notes how the standby stands. {@code resuming} says that what was on its way may be lost. */
+  void heard(StandbyHeader header, boolean resuming) {
+    if (run != null && header.through().position() >= run.whole().through().position()) {
+      run = null;
+    } else if (run != null && resuming) {
+      run.resumeAt(header);
+    }
+  }
+
+  /** Says that the standby no longer answers. Whatever the last attempt gave, there is time now. */
+  void lostTouch() {
+    plainBytes = 0;
+    if (draft != null) {
+      draft.wanted = false;
+    }
+  }
+
+  void close() {
     draft = null;
-    if (made != null && 2 * made.pruned.keptBytes() < made.readBytes && made.end != null) {
-      return new LogSpan(after, made.end, made.pruned.entries());
-    }
-    plainBytes = made == null ? plainBytes : PLAIN_PARTS * Math.max(made.readBytes, SLICE_BYTES);
-    LogSpan span = log.read(after, maxBytes);
-    plainBytes -= span == null ? 0 : span.sizeBytes();
-    return span;
+    run = null;
   }
 
-  /** Notes what became of a span of so many bytes. */
-  void answered(long bytes, boolean taken, long leftAtMs) {
-    long nowMs = loop.millis();
-    if (bytes > 2L * HolderFeed.SPAN_BYTES && (!taken || nowMs - leftAtMs > SLOW_SPAN_MS)) {
-      mostTakenBytes = 0;
-    } else if (taken) {
-      takenInSecond = bytes + (second == Math.floorDiv(nowMs, 1000) ? takenInSecond : 0);
-      second = Math.floorDiv(nowMs, 1000);
-      mostTakenBytes = Math.max(mostTakenBytes, takenInSecond);
-    }
+  private void giveUp(Draft it) {
+    draft = null;
+    plainBytes = PLAIN_PARTS * Math.max(it.readBytes - it.passedBytes, 2L * SLICE_BYTES);
   }
 
-  private void extend(Draft it) {
+  private void read(Draft it) {
+    it.reading = true;
+    loop.schedule(0, () -> readOn(it));
+  }
+
+  private void readOn(Draft it) {
     if (it != draft) {
       return;
     }
-    it.done = !addSlice(it);
-    if (it.done) {
-      ready.run();
-    } else {
-      loop.schedule(0, () -> extend(it));
+    if (!isFull(it) && it.end.position() < log.end() && addSlice(it)) {
+      read(it);
+      return;
     }
+    it.reading = false;
+    if (it.wanted && it.halves() && isStored(it)) {
+      draft = null;
+      LogSpan whole = new LogSpan(it.after, it.end, it.pruned.entries());
+      run = new PrunedRun(whole, group.plan().term(), loop.random());
+    }
+    ready.run();
   }
 
-  /** Returns whether another may follow. */
+  /** Returns whether it did. */
   private boolean addSlice(Draft it) {
-    long through = it.end == null ? it.after : it.end.position();
-    int sliceBytes = (int) Math.min(SLICE_BYTES, it.mostBytes / 4);
-    if (!(log.read(through, sliceBytes) instanceof LogSpan slice)) {
+    if (!(log.read(it.end.position(), SLICE_BYTES) instanceof LogSpan slice)) {
+      it.wanted = true; // It can grow no more.
       return false;
     }
-    LogPoint end = slice.through();
-    LogVector met = stored.get().raised(group, end.position(), end.history());
-    if (!slice.entries().stream().allMatch(entry -> met.covers(needsOf(entry)))) {
+    LogVector met = storedWith(slice.through());
+    if (it.wanted && !slice.entries().stream().allMatch(entry -> met.covers(needsOf(entry)))) {
       return false;
     }
     slice.entries().forEach(entry -> it.pruned.add(entry, needsOf(entry), log.commitAt(entry)));
-    it.end = end;
+    it.end = slice.through();
     it.readBytes += slice.sizeBytes();
-    return end.position() < log.end()
-        && it.pruned.keptBytes() < it.mostBytes
-        && it.readBytes < MOST_GAIN * it.mostBytes;
+    return true;
+  }
+
+  private boolean isFull(Draft it) {
+    return it.pruned.keptBytes() >= mostBytes;
+  }
+
+  private boolean isStored(Draft it) {
+    return storedWith(it.end).covers(it.pruned.needs());
+  }
+
+  private LogVector storedWith(LogPoint own) {
+    return stored.get().raised(group.number(), own.position(), own.history());
   }
 
   private LogVector needsOf(ShippedEntry entry) {
-    return entry.needs().foundedWith(foundingGroups);
+    return entry.needs().foundedWith(group.plan().groups());
   }
 }

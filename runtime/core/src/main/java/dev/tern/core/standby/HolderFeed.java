@@ -13,13 +13,20 @@ final class HolderFeed {
   private static final int WINDOW_REQUESTS = 64;
   private static final int RETRY_MS = 100;
 
+  /** A holder that has taken a piece of a run within so long is advancing. */
+  private static final int PIECE_COUNTS_MS = 1500;
+
+  /** How a standby is sent runs. A spare takes none, since a promotion reads it page by page. */
+  record Runs(
+      CatchUpReader reader, BiConsumer<StandbyRequest, Consumer<Result<StandbyReply>>> sender) {}
+
   private final Loop loop;
   private final ShippedLog log;
   private final ColdStartHold hold;
   private final BiConsumer<LogSpan, Consumer<Result<StandbyReply>>> sender;
   private final Predicate<StandbyHeader> counts;
   private final Runnable advanced;
-  private final @Nullable CatchUpReader catchUp;
+  private final @Nullable Runs runs;
   private final AnswerTimes answers = new AnswerTimes();
   private LagGauge lag;
 
@@ -40,20 +47,21 @@ final class HolderFeed {
   private boolean wentBack;
   private long sentAtMs;
   private long heardAtMs;
+  private long pieceTakenAtMs = Long.MIN_VALUE;
 
   /** {@code counts} says whether an answer is of a holder that is fit to be fed. */
   HolderFeed(
       Loop loop,
       ShippedLog log,
       ColdStartHold hold,
-      @Nullable CatchUpReader catchUp,
+      @Nullable Runs runs,
       BiConsumer<LogSpan, Consumer<Result<StandbyReply>>> sender,
       Predicate<StandbyHeader> counts,
       Runnable advanced) {
     this.loop = loop;
     this.log = log;
     this.hold = hold;
-    this.catchUp = catchUp;
+    this.runs = runs;
     this.sender = sender;
     this.counts = counts;
     this.advanced = advanced;
@@ -98,27 +106,82 @@ final class HolderFeed {
     return probing;
   }
 
+  /** Whether the holder advances within a run, though what it holds does not. */
+  boolean isTakingRun() {
+    return pieceTakenAtMs > loop.millis() - PIECE_COUNTS_MS;
+  }
+
   AnswerTimes answers() {
     return answers;
   }
 
   /** Sends what the holder lacks, until so much is on its way. */
   void feed(int windowBytes) {
-    while (!probing
+    if (runs != null && known()) {
+      runs.reader().follow(sent, lagMs(), hasRoom(windowBytes));
+    }
+    boolean more = true;
+    while (more && hasRoom(windowBytes)) {
+      more =
+          runs != null && runs.reader().runAfter(sent) instanceof PrunedRun run
+              ? sendPiece(runs, run)
+              : sendPlain(windowBytes);
+    }
+  }
+
+  private boolean hasRoom(int windowBytes) {
+    return !probing
         && sent < log.end()
         && bytesInFlight < windowBytes
-        && requestsInFlight < WINDOW_REQUESTS) {
-      if (catchUp != null && catchUp.isBusyAfter(sent, lagMs())) {
-        return;
-      }
-      LogSpan span = catchUp != null ? catchUp.read(sent, SPAN_BYTES) : log.read(sent, SPAN_BYTES);
-      outOfLog = span == null;
-      if (span == null || !hold.lets(span)) {
-        return;
-      }
-      sent = span.through().position();
-      send(span);
+        && requestsInFlight < WINDOW_REQUESTS;
+  }
+
+  /** Returns whether it did, as does the next. */
+  private boolean sendPlain(int windowBytes) {
+    if (runs != null && bytesInFlight >= runs.reader().plainWindow(windowBytes)) {
+      return false;
     }
+    LogSpan span = log.read(sent, SPAN_BYTES);
+    outOfLog = span == null;
+    if (span == null || !hold.lets(span)) {
+      return false;
+    }
+    if (runs != null) {
+      runs.reader().sentPlain(span.sizeBytes());
+    }
+    sent = span.through().position();
+    send(span);
+    return true;
+  }
+
+  private boolean sendPiece(Runs by, PrunedRun run) {
+    outOfLog = false;
+    if (!hold.lets(run.whole())) {
+      return false;
+    }
+    StandbyRequest.Piece piece = run.next(sent);
+    long through = piece.span().through().position();
+    sent = piece.last() ? through : sent;
+    if (piece.first() && piece.last()) {
+      send(piece.span()); // It then need not be written twice.
+    } else {
+      send(
+          piece.span(),
+          done -> by.sender().accept(piece, done),
+          header -> tookPiece(header, piece));
+    }
+    return true;
+  }
+
+  private boolean tookPiece(StandbyHeader header, StandbyRequest.Piece piece) {
+    long through = piece.span().through().position();
+    boolean taken =
+        held().position() >= through
+            || (header.staged() instanceof StandbyHeader.Staged it
+                && it.run() == piece.run()
+                && it.through() >= through);
+    pieceTakenAtMs = taken ? loop.millis() : pieceTakenAtMs;
+    return taken;
   }
 
   /** Whether it is out of log, and all that was sent has been answered. */
@@ -145,29 +208,39 @@ final class HolderFeed {
   }
 
   private void send(LogSpan span) {
+    long through = span.through().position();
+    send(span, done -> sender.accept(span, done), _ -> held().position() >= through);
+  }
+
+  private void send(
+      LogSpan span,
+      Consumer<Consumer<Result<StandbyReply>>> request,
+      Predicate<StandbyHeader> took) {
     int sentInRound = round;
     long heldBefore = held().position();
     long bytes = span.sizeBytes();
-    long through = span.through().position();
     bytesInFlight += bytes;
     requestsInFlight++;
     long leftAtMs = loop.millis();
     sentAtMs = leftAtMs;
     answers.sent(leftAtMs);
-    sender.accept(
-        span,
+    request.accept(
         result -> {
           bytesInFlight -= bytes;
           requestsInFlight -= sentInRound == round ? 1 : 0;
           wentBack |=
               result instanceof Result.Ok<StandbyReply>(StandbyReply reply)
                   && reply.header().through().position() < heldBefore;
-          boolean taken = heard(result) && held().position() >= through;
+          StandbyHeader header = heard(result);
+          boolean taken = header != null && took.test(header);
           answers.ended(leftAtMs, result instanceof Result.Ok, loop.millis());
-          if (catchUp != null) {
-            catchUp.answered(bytes, taken, leftAtMs);
+          if (runs != null && header != null) {
+            runs.reader().heard(header, probing && sentInRound == round);
           }
           if (sentInRound == round) {
+            if (runs != null && header == null && !probing) {
+              runs.reader().lostTouch();
+            }
             probing = !taken;
             if (!taken) {
               round++;
@@ -179,10 +252,11 @@ final class HolderFeed {
         });
   }
 
-  private boolean heard(Result<StandbyReply> result) {
+  /** Returns how the holder stands, if the answer counts. */
+  private @Nullable StandbyHeader heard(Result<StandbyReply> result) {
     if (!(result instanceof Result.Ok<StandbyReply>(StandbyReply reply))
         || !counts.test(reply.header())) {
-      return false;
+      return null;
     }
     if (held == null) {
       lag = new LagGauge(loop); // The wait for a fill does not make it late.
@@ -194,6 +268,6 @@ final class HolderFeed {
       sent = Math.max(sent, through.position());
     }
     heardAtMs = loop.millis();
-    return true;
+    return reply.header();
   }
 }

@@ -81,6 +81,11 @@ public final class PrunedSpan {
     return keptBytes;
   }
 
+  /** What all its entries need. */
+  LogVector needs() {
+    return needs;
+  }
+
   public List<ShippedEntry> entries() {
     List<ShippedEntry> all = new ArrayList<>(entries.size());
     Output bytes = new Output();

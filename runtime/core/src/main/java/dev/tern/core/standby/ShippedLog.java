@@ -13,6 +13,11 @@ public interface ShippedLog extends LogSpans {
     return WIDEST_WINDOW_BYTES;
   }
 
+  /** How much memory the {@link PrunedRun}s of all the region's groups may take between them. */
+  default long runBytes() {
+    return 4L * windowBytes();
+  }
+
   /** The last position that is applied here. It is beyond all that earlier leaders committed. */
   @Override
   long end();

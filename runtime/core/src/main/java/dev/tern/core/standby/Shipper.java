@@ -152,7 +152,7 @@ public final class Shipper {
   public ShippingProgress progress() {
     if (plan.region() == 0) {
       return new ShippingProgress(
-          State.OFF, stored, 0, 0, plan.revision(), false, Successor.BEHIND, Map.of());
+          State.OFF, stored, 0, 0, plan.revision(), false, Successor.BEHIND, Map.of(), false);
     }
     // A group with no leader, which keeps the hold on, is no reason to give the holders up.
     long lagMs = hold.holds() ? 0 : lag.read(log.end(), stored.position(group));
@@ -164,7 +164,8 @@ public final class Shipper {
         plan.revision(),
         spare.known(),
         succession == null ? Successor.BEHIND : succession.state(),
-        rooms());
+        rooms(),
+        standby.isTakingRun());
   }
 
   private Map<Integer, DiskRoom> rooms() {

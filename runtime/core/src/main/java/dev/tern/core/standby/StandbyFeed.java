@@ -16,6 +16,7 @@ final class StandbyFeed {
   private final int holder;
   private final long term;
   private final Supplier<LogVector> stored;
+  private final CatchUpReader catchUp;
   private final HolderFeed entries;
   private final long endAtStart;
   private boolean filling;
@@ -35,12 +36,13 @@ final class StandbyFeed {
     this.term = group.plan().term();
     this.stored = stored;
     this.endAtStart = group.log().end();
+    this.catchUp = new CatchUpReader(group, stored, () -> pump(false));
     this.entries =
         new HolderFeed(
             group.loop(),
             group.log(),
             hold,
-            new CatchUpReader(group, stored, () -> pump(false)),
+            new HolderFeed.Runs(catchUp, (piece, done) -> group.request(holder, piece, done)),
             this::ship,
             header -> {
               empty = isEmpty(header);
@@ -76,6 +78,7 @@ final class StandbyFeed {
 
   void close() {
     closed = true;
+    catchUp.close();
   }
 
   private void filled() {

@@ -2,6 +2,7 @@ package dev.tern.core.standby;
 
 import dev.tern.core.Check;
 import dev.tern.core.standby.StandbyHeader.Role;
+import dev.tern.core.standby.StandbyHeader.Staged;
 import dev.tern.core.store.LogVector;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * needs a new kind of request.
  *
  * <p>An entry is applied only once all that it needs is held too, in whichever group. Needs are
- * whole cuts, so what is applied is part of the cut that any promotion will find.
+ * whole cuts, so what is applied is part of the cut that any promotion will find. The pieces of a
+ * {@link PrunedRun} are staged beyond what is held, where nothing reads them, until it is whole.
  */
 public record StandbyGroup(Rows rows) {
   /**
@@ -41,7 +43,7 @@ public record StandbyGroup(Rows rows) {
 
     void hold(ShippedEntry entry);
 
-    /** The first entry held beyond a position. */
+    /** The first entry held or staged beyond a position. */
     @Nullable ShippedEntry heldAfter(long position);
 
     /** Drops the entries held beyond one position, and through another. */
@@ -50,7 +52,7 @@ public record StandbyGroup(Rows rows) {
     /** Does to the shards what the entry did in the region's own store. */
     void apply(ShippedEntry entry);
 
-    /** Drops every held entry, and all of every shard. */
+    /** Drops every held or staged entry, and all of every shard. */
     void clear();
 
     /**
@@ -69,6 +71,7 @@ public record StandbyGroup(Rows rows) {
         switch (request) {
           case StandbyRequest.Ask _, StandbyRequest.ReadTail _ -> was;
           case StandbyRequest.Ship it -> ship(was, it);
+          case StandbyRequest.Piece it -> stage(was, it);
           case StandbyRequest.Keep it -> keep(was, it);
           case StandbyRequest.AddLeftover it -> addLeftover(was, it);
           case StandbyRequest.Seal _ -> was.as(was.role(), true, was.term());
@@ -137,6 +140,31 @@ public record StandbyGroup(Rows rows) {
     return extendsHeld(was, ship.span()) ? next.at(ship.span().through(), was.settled()) : next;
   }
 
+  /** The same for a piece. It is taken only if it is the very next, or begins another run. */
+  public static StandbyHeader afterLogging(StandbyHeader was, StandbyRequest.Piece piece) {
+    LogSpan span = piece.span();
+    boolean ofStaged = was.staged() instanceof Staged it && it.run() == piece.run();
+    boolean follows =
+        ofStaged
+            ? span.after() == was.lastKept()
+            : piece.first() && span.after() == was.through().position();
+    if (!follows || was.sealed() || was.role() != Role.STANDBY || piece.term() != was.term()) {
+      return was;
+    }
+    return piece.last()
+        ? was.at(span.through(), was.settled())
+        : was.staging(new Staged(piece.run(), span.through().position()));
+  }
+
+  private StandbyHeader stage(StandbyHeader was, StandbyRequest.Piece piece) {
+    StandbyHeader next = afterLogging(was, piece);
+    if (!next.equals(was)) {
+      release(piece.span().after(), was.lastKept());
+      piece.span().entries().forEach(rows::hold);
+    }
+    return next;
+  }
+
   private static boolean takes(StandbyHeader was, StandbyRequest.Ship ship) {
     return !was.sealed() && was.role() == Role.STANDBY && ship.stored().term() >= was.term();
   }
@@ -193,6 +221,7 @@ public record StandbyGroup(Rows rows) {
       return was;
     }
     long end = was.through().position();
+    release(end, was.lastKept());
     long settled = was.settled();
     boolean holding = stored == null || settled < end;
     for (ShippedEntry entry : span.entries()) {
@@ -215,7 +244,7 @@ public record StandbyGroup(Rows rows) {
     long bytes = 0;
     LogVector lastNeeds = LogVector.NONE;
     while (settled < was.through().position()) {
-      ShippedEntry entry = rows.heldAfter(settled);
+      ShippedEntry entry = heldAfter(was, settled);
       if (bytes >= MAX_APPLIED_BYTES && (entry == null || !mayBePrunedWith(entry, lastNeeds))) {
         break;
       }
@@ -236,12 +265,18 @@ public record StandbyGroup(Rows rows) {
 
   private StandbyHeader takeOver(StandbyHeader was, LogVector ends) {
     StandbyHeader next = applyHeld(was, ends);
-    if (rows.heldAfter(next.settled()) instanceof ShippedEntry it && meets(ends, it)) {
+    if (heldAfter(next, next.settled()) instanceof ShippedEntry it && meets(ends, it)) {
       return next;
     }
-    release(next.settled(), next.through().position());
+    release(next.settled(), next.lastKept());
     rows.takeOver(ends.foundedWith(rows.foundingGroups()).size());
-    return next.as(Role.PROMOTED, true, next.term());
+    return next.staging(null).as(Role.PROMOTED, true, next.term());
+  }
+
+  /** The first entry beyond a position, unless it is only staged. */
+  private @Nullable ShippedEntry heldAfter(StandbyHeader header, long position) {
+    ShippedEntry entry = rows.heldAfter(position);
+    return entry == null || entry.position() > header.through().position() ? null : entry;
   }
 
   /** The rows within a {@link PrunedSpan} may never have been. Disk format 7 had no such span. */
@@ -265,7 +300,7 @@ public record StandbyGroup(Rows rows) {
     List<ShippedEntry> entries = new ArrayList<>();
     long last = after;
     long bytes = 0;
-    while (rows.heldAfter(last) instanceof ShippedEntry entry) {
+    while (heldAfter(header, last) instanceof ShippedEntry entry) {
       bytes += entry.bytes().length;
       if (bytes > PAGE_BYTES && !entries.isEmpty()) {
         return new LogSpan(after, new LogPoint(last, 0), entries).in(header.through().history());

@@ -202,6 +202,9 @@ public final class StandbyKeeper {
           if (result instanceof Result.Ok<ShippingProgress>(ShippingProgress it)
               && it.revision() == revision) {
             heard.put(group, it);
+            if (it.takingRun()) {
+              advancedAtMs.put(group, loop.millis());
+            }
             advance(stored.merge(it.stored()));
           }
         });

@@ -5,6 +5,7 @@ import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
 import dev.tern.core.store.LogVector;
 import java.util.List;
+import java.util.function.Function;
 
 /** What a {@link StandbyGroup} logs and applies. Each is harmless to repeat. Tags are on disk. */
 public sealed interface StandbyRequest {
@@ -17,6 +18,15 @@ public sealed interface StandbyRequest {
    * @param stored what is held of every group, under the shipper's term
    */
   record Ship(LogVector stored, LogSpan span) implements StandbyRequest {}
+
+  /**
+   * Part of a {@link PrunedRun}, for the standby. It holds nothing of the run until it has the
+   * last.
+   *
+   * @param run drawn at random, the same for all that follow on from one first piece
+   */
+  record Piece(long term, long run, boolean first, boolean last, LogSpan span)
+      implements StandbyRequest {}
 
   /**
    * Entries for the spare.
@@ -56,7 +66,9 @@ public sealed interface StandbyRequest {
    * frees what the standby has caught up with.
    */
   default boolean canWaitForRoom() {
-    return this instanceof Ship || (this instanceof Keep it && !it.span().entries().isEmpty());
+    return this instanceof Ship
+        || this instanceof Piece
+        || (this instanceof Keep it && !it.span().entries().isEmpty());
   }
 
   static StandbyRequest read(Input in) {
@@ -69,18 +81,26 @@ public sealed interface StandbyRequest {
       case 5 -> new AddTail(LogSpan.read(in));
       case 6 -> new TakeOver(LogVector.read(in));
       case 7 -> new AddLeftover(LogSpan.read(in), in.readBoolean());
+      case 8 -> readPiece(in, LogSpan::read);
       default -> throw new Malformed("unknown kind of request to a standby");
     };
   }
 
-  /** As {@link #read}, but the span of a {@link Ship} is left without its entries. */
+  /** As {@link #read}, but the span of a {@link Ship} or {@link Piece} has no entries. */
   static StandbyRequest readWithoutEntries(Input in) {
-    if (in.array()[in.position()] != 1) {
+    int tag = in.array()[in.position()];
+    if (tag != 1 && tag != 8) {
       return read(in);
     }
     in.skip(1);
-    return new Ship(
-        LogVector.read(in), new LogSpan(in.readVarLong(), LogPoint.read(in), List.of()));
+    Function<Input, LogSpan> bare =
+        it -> new LogSpan(it.readVarLong(), LogPoint.read(it), List.of());
+    return tag == 1 ? new Ship(LogVector.read(in), bare.apply(in)) : readPiece(in, bare);
+  }
+
+  private static Piece readPiece(Input in, Function<Input, LogSpan> span) {
+    return new Piece(
+        in.readVarLong(), in.readLong(), in.readBoolean(), in.readBoolean(), span.apply(in));
   }
 
   default Output write(Output out) {
@@ -93,6 +113,10 @@ public sealed interface StandbyRequest {
       case AddTail it -> it.span().write(out.writeByte(5));
       case TakeOver it -> it.ends().write(out.writeByte(6));
       case AddLeftover it -> it.span().write(out.writeByte(7)).writeBoolean(it.seals());
+      case Piece it -> {
+        out.writeByte(8).writeVarLong(it.term()).writeLong(it.run());
+        yield it.span().write(out.writeBoolean(it.first()).writeBoolean(it.last()));
+      }
     };
   }
 }

@@ -14,6 +14,7 @@ import java.util.TreeMap;
  * @param standbyLagMs the same of the standby alone, or how long that has been silent
  * @param revision that of the plan by which it ships
  * @param rooms what each holder last said of its disks, by its region
+ * @param takingRun whether the standby advances within a pruned run, of which nothing is stored yet
  */
 public record ShippingProgress(
     State state,
@@ -23,7 +24,8 @@ public record ShippingProgress(
     long revision,
     boolean spareAnswers,
     Successor successor,
-    Map<Integer, DiskRoom> rooms) {
+    Map<Integer, DiskRoom> rooms,
+    boolean takingRun) {
   /** Ordinals are on the wire. */
   public enum State {
     /** The topology names no standby. */
@@ -62,7 +64,8 @@ public record ShippingProgress(
         in.readVarLong(),
         in.readBoolean(),
         in.readEnum(Successor.values()),
-        readRooms(in));
+        readRooms(in),
+        in.readBoolean());
   }
 
   private static Map<Integer, DiskRoom> readRooms(Input in) {
@@ -78,5 +81,6 @@ public record ShippingProgress(
     out.writeVarLong(revision).writeBoolean(spareAnswers).writeByte(successor.ordinal());
     out.writeVarLong(rooms.size());
     rooms.forEach((holder, room) -> out.writeVarLong(holder).writeByte(room.ordinal()));
+    out.writeBoolean(takingRun);
   }
 }

@@ -19,6 +19,8 @@ public final class SimGuestStore {
   final ShardTables tables;
   private final int founded;
   private final List<GroupRows> groups = new ArrayList<>();
+  private long bytesAMs = Long.MAX_VALUE;
+  private long busyUntilNanos;
 
   /** {@code network} is that of the host's process. */
   public SimGuestStore(SimStore host, Network network, int groups) {
@@ -42,6 +44,22 @@ public final class SimGuestStore {
       group.clear();
       group.put(StandbyHeader.EMPTY);
     }
+  }
+
+  /** Has what is shipped to any of its groups take turns on a link of this rate. */
+  public void narrowTo(long mostBytesAMs) {
+    bytesAMs = mostBytesAMs;
+  }
+
+  /** How one of its groups stands. */
+  public StandbyHeader headerOf(int group) {
+    return group(group).rows().header();
+  }
+
+  /** Puts a request on the link, and returns when it will have passed. */
+  long passedAtNanos(int bytes, long nowNanos) {
+    busyUntilNanos = Math.max(busyUntilNanos, nowNanos) + bytes * World.MS / bytesAMs;
+    return busyUntilNanos;
   }
 
   int groups() {

@@ -59,6 +59,24 @@ public final class SimStandbyLink implements StandbyLink {
   public void request(
       int holder, int group, StandbyRequest request, Consumer<Result<StandbyReply>> done) {
     byte[] sent = request.write(new Output()).toBytes();
+    long nowNanos = world.nanos();
+    long atNanos =
+        guests.apply(holder) instanceof SimGuestStore it
+            ? it.passedAtNanos(sent.length, nowNanos)
+            : nowNanos;
+    if (atNanos > nowNanos) {
+      caller.at(atNanos, () -> deliver(holder, group, request, sent, done));
+    } else {
+      deliver(holder, group, request, sent, done);
+    }
+  }
+
+  private void deliver(
+      int holder,
+      int group,
+      StandbyRequest request,
+      byte[] sent,
+      Consumer<Result<StandbyReply>> done) {
     run(
         holder,
         request.canWaitForRoom(),

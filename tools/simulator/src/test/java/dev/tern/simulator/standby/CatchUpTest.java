@@ -56,9 +56,18 @@ class CatchUpTest {
     comeBackKnowingOtherGroupThrough(stored);
 
     List<ShippedEntry> all = shipped.stream().flatMap(it -> it.entries().stream()).toList();
-    assertThat(all.getFirst().bytes().length).isLessThan(VALUE.length);
-    assertThat(all.subList(0, stored)).allMatch(it -> it.needs().position(1) <= stored);
-    assertThat(all.subList(stored - 1, ENTRIES)).allMatch(it -> it.bytes().length > VALUE.length);
+    assertThat(all).hasSize(ENTRIES).allMatch(it -> it.needs().position(1) == it.position());
+    assertThat(all).allMatch(it -> it.bytes().length > VALUE.length);
+  }
+
+  @Test
+  void theRestIsPrunedOnceThoseNeedsAreStored() {
+    world.after(2900 * World.MS, () -> shipper.progress(PLAN.start().raised(1, ENTRIES), _ -> {}));
+
+    comeBackKnowingOtherGroupThrough(0);
+
+    assertThat(shipped.getFirst().sizeBytes()).isGreaterThan(VALUE.length);
+    assertThat(shipped.stream().mapToLong(LogSpan::sizeBytes).sum()).isLessThan(10L * VALUE.length);
   }
 
   private void comeBackKnowingOtherGroupThrough(long position) {

@@ -66,6 +66,7 @@ public final class StandbyEntries {
   private static void validate(StandbyRequest request, RegionRules rules) {
     switch (request) {
       case StandbyRequest.Ship it -> validate(it.span(), rules);
+      case StandbyRequest.Piece it -> validate(it.span(), rules);
       case StandbyRequest.Keep it -> validate(it.span(), rules);
       case StandbyRequest.AddTail it -> validate(it.span(), rules);
       case StandbyRequest.AddLeftover it -> validate(it.span(), rules);

@@ -46,6 +46,7 @@ final class StandbyPreview implements ReplicatedStateMachine.Preview {
         switch (StandbyRequest.readWithoutEntries(entry)) {
           case StandbyRequest.Ask _ -> was;
           case StandbyRequest.Ship it -> StandbyGroup.afterLogging(was, it);
+          case StandbyRequest.Piece it -> StandbyGroup.afterLogging(was, it);
           default -> null;
         };
     header = next;

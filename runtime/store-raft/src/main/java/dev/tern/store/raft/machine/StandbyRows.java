@@ -179,7 +179,7 @@ final class StandbyRows implements StandbyGroup.Rows {
   /** Nothing reads the shards before another fill has ended, and its pages replace every row. */
   @Override
   public void clear() {
-    release(header.settled(), header.through().position());
+    release(header.settled(), header.lastKept());
   }
 
   @Override

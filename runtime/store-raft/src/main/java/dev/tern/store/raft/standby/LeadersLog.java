@@ -40,6 +40,11 @@ final class LeadersLog extends CommittedSpans implements ShippedLog {
   }
 
   @Override
+  public long runBytes() {
+    return Runtime.getRuntime().maxMemory() / 16;
+  }
+
+  @Override
   public LogVector vector() {
     return row().vector();
   }

@@ -34,6 +34,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A guest store's group, fed from the log of a real machine. */
 class StandbyRowsTest {
@@ -283,6 +285,71 @@ class StandbyRowsTest {
       assertSameRows(source.machine);
       assertThat(statesOf(guest)).isEqualTo(statesOf(source.machine));
     }
+  }
+
+  /** Whatever comes after some of its pieces, the rows are those of the header's position. */
+  @ParameterizedTest
+  @ValueSource(strings = {"the rest", "another run", "the log", "a stopped reader", "a tail"})
+  void aRunCountsOnlyOnceItIsWhole(String next) throws IOException {
+    Source source = new Source(1);
+    fill(source, 1);
+    Map<String, String> before = rowsOf(guest);
+    LogSpan plain = source.growUnruly(300);
+    List<StandbyRequest.Piece> pieces = piecesOf(pruned(plain), 7, 60);
+    StandbyRequest beat =
+        new StandbyRequest.Ship(LogVector.startOf(1), LogSpan.emptyAt(LogPoint.START));
+    for (int piece : new int[] {1, 0, 0, 2, 1, 0, 2}) {
+      ask(pieces.get(piece));
+      assertThat(ask(beat).through().position()).isEqualTo(plain.after());
+    }
+    assertThat(ask(beat).lastKept()).isEqualTo(pieces.get(2).span().through().position());
+    assertThat(ask(pieces.getLast()).through().position()).isEqualTo(plain.after());
+
+    switch (next) {
+      case "the rest" -> askAll(pieces.subList(3, pieces.size()));
+      case "another run" -> {
+        List<StandbyRequest.Piece> other = piecesOf(pruned(plain), 8, 25);
+        askAll(List.of(other.getFirst(), pieces.get(3)));
+        askAll(other);
+      }
+      case "the log" -> ask(new StandbyRequest.Ship(LogVector.startOf(1), plain));
+      case "a tail" ->
+          askAll(List.of(new StandbyRequest.Seal(), new StandbyRequest.AddTail(plain)));
+      default -> {
+        ask(new StandbyRequest.Seal());
+        askAll(pieces);
+      }
+    }
+    StandbyHeader header = StandbyEntries.applyAllHeld(guest);
+
+    boolean whole = !next.equals("a stopped reader");
+    assertThat(header.settled()).isEqualTo(whole ? plain.through().position() : plain.after());
+    assertThat(rowsOf(guest).equals(whole ? rowsOf(source.machine) : before)).isTrue();
+    byte[] held = PrivateRows.key('h');
+    assertThat(
+            guest.<List<Store.Entry>>read(
+                it -> it.scan(Store.SYSTEM_SHARD, held, PrivateRows.key('i'), 1).entries()))
+        .isEmpty();
+  }
+
+  private void askAll(List<? extends StandbyRequest> requests) throws IOException {
+    for (StandbyRequest request : requests) {
+      ask(request);
+    }
+  }
+
+  private static List<StandbyRequest.Piece> piecesOf(LogSpan whole, long run, int entriesEach) {
+    List<StandbyRequest.Piece> pieces = new ArrayList<>();
+    List<ShippedEntry> all = whole.entries();
+    long after = whole.after();
+    for (int at = 0; at < all.size(); at += entriesEach) {
+      boolean last = at + entriesEach >= all.size();
+      List<ShippedEntry> part = all.subList(at, last ? all.size() : at + entriesEach);
+      LogPoint end = last ? whole.through() : new LogPoint(part.getLast().position(), 0);
+      pieces.add(new StandbyRequest.Piece(1, run, at == 0, last, new LogSpan(after, end, part)));
+      after = end.position();
+    }
+    return pieces;
   }
 
   private static LogSpan pruned(LogSpan plain) {
