@@ -114,7 +114,11 @@ public final class BufferedTables implements Tables {
   /** So that the short scans of cold actors do not displace the listing of a long one. */
   private static final int LEAST_KEYS_TO_KEEP = 8;
 
+  /** A {@link StoredKeyFilter} takes one part in so many of the memory. */
+  private static final int FILTER_PARTS = 4;
+
   private final RocksDatabase database;
+  private final StoredKeyFilter filter;
   private final AppliedState progress;
   private final SpaceSurvey survey;
   private final LongSupplier shareBytes;
@@ -162,6 +166,8 @@ public final class BufferedTables implements Tables {
     database = new RocksDatabase(folder, cache, UNUSED_MEMTABLE_BYTES, compaction, true);
     // A little different on each replica, so that they do not all fold at the same entry.
     overlayPart = ThreadLocalRandom.current().nextDouble(0.6, 0.67);
+    boolean filtered = compaction == Compaction.TIERED;
+    filter = new StoredKeyFilter(database, filtered ? shareBytes.getAsLong() / FILTER_PARTS : 0);
     this.shareBytes = shareBytes;
     survey = new SpaceSurvey(this, database);
     Arrays.setAll(shardLocks, shard -> new ReentrantLock());
@@ -185,7 +191,7 @@ public final class BufferedTables implements Tables {
     try {
       requireWholeEntries();
       long heldBytes = layers.bytes();
-      long memoryBytes = shareBytes.getAsLong();
+      long memoryBytes = shareBytes.getAsLong() - filter.bytes();
       if (layers.open().bytes() >= memoryBytes * overlayPart || heldBytes >= memoryBytes) {
         retryFailedFold();
         awaitFold();
@@ -238,7 +244,7 @@ public final class BufferedTables implements Tables {
   private byte @Nullable [] getBelowOpen(Layers seen, int depth, int shard, byte[] key)
       throws IOException {
     if (depth == seen.frozen().size()) {
-      return getBeneath(seen.base(), shard, key);
+      return filter.rulesOut(shard, key) ? null : getBeneath(seen.base(), shard, key);
     }
     KeyChange change = seen.frozen().get(depth).rows.get(shard, key);
     return KeyChange.over(
@@ -407,6 +413,7 @@ public final class BufferedTables implements Tables {
   public void close() {
     hurry();
     fold.join();
+    filter.close();
     database.release(layers.base());
     database.close();
     slabs.close();
@@ -482,6 +489,7 @@ public final class BufferedTables implements Tables {
       database.ingest(rows -> writeRun(oldest.rows, oldest.progress, rows, trickle));
     }
     Check.that(AppliedState.isStored(oldest.progress, database), "a fold did not store its index");
+    filter.folded(oldest.rows.keyCount());
     if (oldest.view != null) {
       oldest.view.pinNow();
     }
@@ -516,6 +524,7 @@ public final class BufferedTables implements Tables {
           // A key that came and went since the last fold leaves no tombstone for scans to step
           // over. To ask costs a tenth as much here, many at a time, as it does at the delete.
           if (change.operation() != Operation.DELETE || database.mayHold(key)) {
+            filter.add(shard, row.key());
             rows.add(change.operation(), key, change.value());
           }
         }

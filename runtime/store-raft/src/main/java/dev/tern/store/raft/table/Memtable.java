@@ -1,9 +1,6 @@
 package dev.tern.store.raft.table;
 
 import dev.tern.core.store.Commit.Operation;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -36,8 +33,6 @@ final class Memtable {
   private static final int FIRST_SLOTS = 16;
   private static final int OPERATION_BITS = 2;
   private static final Operation[] OPERATIONS = Operation.values();
-  private static final VarHandle LONG =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private final int[][] tables = new int[AppliedState.SHARDS][];
   private final int[] keyCounts = new int[AppliedState.SHARDS];
@@ -226,19 +221,6 @@ final class Memtable {
   }
 
   int hash(byte[] bytes, int at, int length) {
-    long hash = seed + length;
-    int i = 0;
-    for (; i + Long.BYTES <= length; i += Long.BYTES) {
-      hash = mix(hash ^ (long) LONG.get(bytes, at + i));
-    }
-    long rest = 0;
-    for (; i < length; i++) {
-      rest = rest << 8 | (bytes[at + i] & 0xFF);
-    }
-    return (int) mix(mix(hash ^ rest)) | 1;
-  }
-
-  private static long mix(long value) {
-    return value * 0x9E3779B97F4A7C15L ^ Math.multiplyHigh(value, 0x9E3779B97F4A7C15L);
+    return (int) KeyHash.of(seed, bytes, at, length) | 1;
   }
 }

@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Properties;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
@@ -260,6 +261,26 @@ final class RocksDatabase implements AutoCloseable {
 
   Cursor scan(View view, int shard, byte[] from, byte[] to) {
     return new Cursor(view, rowKey(shard, from), rowKey(shard, to));
+  }
+
+  /** Gives every key that a shard has now. It leaves the cache as it is. */
+  void forEachKey(int shard, Consumer<byte[]> each) throws IOException {
+    byte[] none = {};
+    try (Slice end = new Slice(rowKey(shard + PARTS, none));
+        ReadOptions whole =
+            new ReadOptions()
+                .setIterateUpperBound(end)
+                .setTotalOrderSeek(true)
+                .setFillCache(false);
+        RocksIterator rows = rocks.newIterator(whole)) {
+      for (rows.seek(rowKey(shard, none)); rows.isValid(); rows.next()) {
+        byte[] row = rows.key();
+        each.accept(Arrays.copyOfRange(row, SHARD_BYTES, row.length));
+      }
+      rows.status();
+    } catch (RocksDBException e) {
+      throw readFailure(e);
+    }
   }
 
   Store.Page page(View view, int shard, byte[] from, byte[] to, int maxBytes) throws IOException {
