@@ -12,7 +12,11 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Packs the small changes of a short while into one log entry, and deals its answer back out. */
+/**
+ * Packs the small changes of a short while into one log entry, and deals its answer back out. It
+ * lingers longer for each entry that is unanswered. A leader takes only so many entries at a time,
+ * and under load a distant one thus gets a few large ones from each loop, at little cost in time.
+ */
 final class PackedEntry {
   private record Waiter<T>(Function<Input, T> reader, Consumer<Result<T>> done) {
     /** Reads now and tells later, so that a bad answer fails every waiter and tells none twice. */
@@ -27,6 +31,7 @@ final class PackedEntry {
   }
 
   private static final int FULL_BYTES = 64 << 10;
+  private static final int MOST_LINGERS = 12;
 
   private final Loop loop;
   private final GroupClient group;
@@ -35,6 +40,7 @@ final class PackedEntry {
   private final Consumer<Input> trailer;
   private List<Waiter<?>> waiters = new ArrayList<>();
   private @Nullable Output entry;
+  private int unanswered;
 
   PackedEntry(Loop loop, GroupClient group, long lingerMs, Supplier<Output> start) {
     this(loop, group, lingerMs, start, _ -> {});
@@ -63,7 +69,7 @@ final class PackedEntry {
   void add(Consumer<Output> change) {
     if (entry == null) {
       entry = start.get();
-      loop.scheduleMs(lingerMs, this::flush);
+      loop.scheduleMs(lingerMs * Math.min(1 + unanswered, MOST_LINGERS), this::flush);
     }
     change.accept(entry);
     if (entry.size() >= FULL_BYTES) {
@@ -79,6 +85,7 @@ final class PackedEntry {
     List<Waiter<?>> told = waiters;
     entry = null;
     waiters = new ArrayList<>();
+    unanswered++;
     group.request(
         Action.PROPOSE,
         packed,
@@ -88,6 +95,7 @@ final class PackedEntry {
           return parts;
         },
         result -> {
+          unanswered--;
           switch (result) {
             case Result.Ok<List<Runnable>>(var answers) -> answers.forEach(Runnable::run);
             case Result.Failed<List<Runnable>>(var reason, _) ->

@@ -23,7 +23,7 @@ import java.util.function.IntSupplier;
 
 /** The {@link Directory} port, over the group that is replicated across regions. */
 public final class RaftDirectory implements Directory {
-  /** Little beside a trip between regions, and it bounds how many entries a loop proposes. */
+  /** For a loop with no entry under way. It is little beside a trip between regions. */
   private static final long LINGER_MS = 2;
 
   private static final String GONE_BACK =
