@@ -36,6 +36,11 @@ public final class ActorPreloader {
   private static final int SAMPLE_OF_UNWRITTEN = 20_000;
   private static final byte[] NOTHING = {};
 
+  /** A client has one thread, which makes too few calls a second for a region at full size. */
+  private static final int MOST_LANES = 3;
+
+  private static final int ACTORS_A_LANE = 500_000;
+
   private final WorkloadModel world;
   private final ActorKeys roll;
   private final GeneratorShare part;
@@ -136,8 +141,9 @@ public final class ActorPreloader {
                             && world.home(it) == region
                             && wanted.test(it))
                 .toArray();
-        if (actors.length > 0) {
-          total += actors.length;
+        total += actors.length;
+        int lanes = Math.min(MOST_LANES, Math.ceilDiv(actors.length, ACTORS_A_LANE));
+        for (int lane = 0; lane < lanes; lane++) {
           int gate = (members >> region & 1) != 0 ? region : Integer.numberOfTrailingZeros(members);
           clients.add(
               site.connect(
@@ -145,7 +151,11 @@ public final class ActorPreloader {
           feeds.add(checker.feed());
           sweeps.add(
               new RetryingSweep(
-                  clients.getLast(), actors, errands.apply(feeds.getLast()), finished));
+                  clients.getLast(),
+                  everyNth(actors, lane, lanes),
+                  lanes,
+                  errands.apply(feeds.getLast()),
+                  finished));
         }
       }
       sweeps.forEach(RetryingSweep::start);
@@ -156,6 +166,13 @@ public final class ActorPreloader {
     feeds.forEach(Checker.Feed::flush);
     return new Remainder(
         sweeps.stream().flatMap(it -> it.left().intStream().boxed()).toList(), lastFailure(sweeps));
+  }
+
+  /** Each lane gets some of every kind, so that all end together. */
+  private static int[] everyNth(int[] actors, int first, int step) {
+    return IntStream.iterate(first, it -> it < actors.length, it -> it + step)
+        .map(it -> actors[it])
+        .toArray();
   }
 
   private void await(String doing, AtomicLong finished, long total, List<RetryingSweep> sweeps)

@@ -10,7 +10,9 @@ import java.util.concurrent.atomic.AtomicLong;
 /** Calls each of some actors until it has answered, as fast as the cluster will have it. */
 final class RetryingSweep {
   private static final int LEAST_WINDOW = 128;
-  private static final int MOST_WINDOW = 1 << 15;
+
+  /** For all the sweeps of a region. It lets 100,000 claims a second take nearly half a second. */
+  private static final int MOST_WINDOW = 3 << 14;
 
   /** A claim from the farthest region takes over half a second even when nothing queues. */
   private static final int QUICK_MS = 1000;
@@ -31,13 +33,18 @@ final class RetryingSweep {
   private final Errand errand;
   private final AtomicLong finished;
   private final boolean[] answered;
+  private final int mostWindow;
   private int next;
   private int inFlight;
   private int window = LEAST_WINDOW;
   private long shrunkAtMs;
   private volatile String lastFailure = "";
 
-  RetryingSweep(TernClient client, int[] actors, Errand errand, AtomicLong finished) {
+  /**
+   * @param lanes how many sweeps share the region, this one included
+   */
+  RetryingSweep(TernClient client, int[] actors, int lanes, Errand errand, AtomicLong finished) {
+    this.mostWindow = MOST_WINDOW / lanes;
     this.client = client;
     this.actors = actors;
     this.errand = errand;
@@ -100,7 +107,7 @@ final class RetryingSweep {
   private void pace(boolean succeeded, long sentMs) {
     long nowMs = client.loop().millis();
     if (succeeded && nowMs - sentMs < QUICK_MS) {
-      window = Math.min(MOST_WINDOW, window + 1);
+      window = Math.min(mostWindow, window + 1);
     } else if ((!succeeded || nowMs - sentMs > SLOW_MS) && sentMs > shrunkAtMs) {
       shrunkAtMs = nowMs;
       window = Math.max(LEAST_WINDOW, window / 2);
