@@ -5,18 +5,18 @@ import dev.tern.core.port.Address;
 import dev.tern.core.store.Store;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses where shards go. Every move makes a shard's actors cold, and every extra run of shards
  * costs its host messages to more store groups and more hosts abroad, so it is sparing with both.
+ * It levels the {@link WorkingLoops}, and leaves it to {@link LoopPacking} how many a node has.
  */
 final class Balancer {
   /** How many hosts share the shards of one that is lost: enough to keep each within the band. */
@@ -60,6 +60,7 @@ final class Balancer {
   private final Function<Address, HostCondition> conditions;
   private final Store store;
   private final Evacuation evacuation = new Evacuation();
+  private final LoopPacking packing;
   private final double[] workPerS = new double[Limits.SHARDS];
   private final BitSet measured = new BitSet();
   private Map<Address, Integer> roundsOutOfBand = new HashMap<>();
@@ -68,6 +69,7 @@ final class Balancer {
   Balancer(Function<Address, HostCondition> conditions, Store store) {
     this.conditions = conditions;
     this.store = store;
+    this.packing = new LoopPacking(conditions);
   }
 
   void observe(int shard, long latestPerS) {
@@ -86,12 +88,13 @@ final class Balancer {
    */
   void place(AssignmentDraft layout, List<Address> hosts, List<Address> draining) {
     if (layout.home(0) == null) {
-      List<Address> order = besideReplicas(hosts);
+      List<Address> order = besideReplicas(workingLoops(layout, hosts).working());
       for (int shard = 0; shard < Limits.SHARDS; shard++) {
-        layout.setHome(shard, order.get(shard * hosts.size() / Limits.SHARDS));
+        layout.setHome(shard, order.get(shard * order.size() / Limits.SHARDS));
       }
     }
-    HostLoads scales = weighForHeirs(layout, hosts);
+    WorkingLoops loops = workingLoops(layout, hosts);
+    HostLoads scales = weighForHeirs(layout, loops);
     List<Integer> orphans = new ArrayList<>();
     // A home that has been emptied takes its shards back at its own pace, and not all at once.
     double filled = scales.load(median(scales.poolLightestFirst())) / 2;
@@ -106,51 +109,78 @@ final class Balancer {
         orphans.add(shard);
       }
     }
+    HostLoads heirs = weighForHeirs(layout, WorkingLoops.all(hosts));
     // In a stretch, a hot shard would fit no heir, and leave all that follow it to the last one.
-    for (int shard : orphans.stream().filter(scales::hot).toList()) {
-      // Not the lightest host, which may have just returned.
-      scales.lend(shard, median(scales.poolLightestFirst()));
+    for (int shard : orphans.stream().filter(heirs::hot).toList()) {
+      // Not the lightest node, which may have just returned.
+      int beside = hosts.indexOf(scales.address(median(scales.poolLightestFirst())));
+      heirs.lend(shard, lightestOnNodeOf(heirs, beside));
       orphans.removeIf(it -> it == shard);
-      scales = weighForHeirs(layout, hosts);
+      scales = weighForHeirs(layout, workingLoops(layout, hosts));
+      heirs = weighForHeirs(layout, WorkingLoops.all(hosts));
     }
     if (!orphans.isEmpty()) {
-      spread(scales, orphans);
+      boolean anySpare = loops.working().size() < hosts.size();
+      double room = anySpare ? scales.load(median(scales.poolLightestFirst())) : 0;
+      spread(heirs, orphans, heirsOf(heirs, loops, orphans), room);
     }
+  }
+
+  private WorkingLoops workingLoops(AssignmentDraft layout, List<Address> hosts) {
+    return WorkingLoops.of(layout, hosts, shard -> HostLoads.isBusy(workPerS[shard]));
+  }
+
+  private static int lightestOnNodeOf(HostLoads scales, int host) {
+    return scales.onNodeOf(host).boxed().min(Comparator.comparingDouble(scales::load)).orElse(host);
+  }
+
+  /**
+   * The lightest few loops. A working loop leaves its part to its node's spare, unless it would
+   * still be the lighter.
+   */
+  private static List<Integer> heirsOf(
+      HostLoads scales, WorkingLoops loops, List<Integer> orphans) {
+    double left = orphans.stream().mapToDouble(scales::weight).sum();
+    int wanted = (int) Math.ceil(HEIRS_PER_HOST * left / scales.mean());
+    List<Integer> lightest =
+        scales.poolLightestFirst().stream().limit(Math.min(wanted, orphans.size())).toList();
+    double level = (left + lightest.stream().mapToDouble(scales::load).sum()) / lightest.size();
+    return lightest.stream()
+        .filter(
+            heir ->
+                scales.load(heir) <= level
+                    || !loops.isSpare(scales.address(lightestOnNodeOf(scales, heir)))
+                    || lightestOnNodeOf(scales, heir) == heir)
+        .toList();
   }
 
   private static int median(List<Integer> lightestFirst) {
     return lightestFirst.get((lightestFirst.size() - 1) / 2);
   }
 
-  /** Orders the hosts so that each node's run of shards has a replica on it, if that can be. */
+  /**
+   * Orders the hosts so that each one's run of shards has a replica on its node, if that can be.
+   */
   private List<Address> besideReplicas(List<Address> hosts) {
-    List<List<Address>> nodes =
-        new ArrayList<>(
-            hosts.stream()
-                .collect(
-                    Collectors.groupingBy(
-                        Member::processOf, LinkedHashMap::new, Collectors.toList()))
-                .values());
+    List<Address> left = new ArrayList<>(hosts);
     List<Address> order = new ArrayList<>();
-    while (!nodes.isEmpty()) {
-      List<Address> next = nodes.getFirst();
-      for (List<Address> loops : nodes) {
-        int middle = (2 * order.size() + loops.size()) * Limits.SHARDS / (2 * hosts.size());
-        if (store.hasReplicaOn(store.layout().groupOf(middle), loops.getFirst())) {
-          next = loops;
-          break;
-        }
-      }
-      order.addAll(next);
-      nodes.remove(next);
+    while (!left.isEmpty()) {
+      int middle = (2 * order.size() + 1) * Limits.SHARDS / (2 * hosts.size());
+      int group = store.layout().groupOf(middle);
+      order.add(
+          left.stream()
+              .filter(it -> store.hasReplicaOn(group, it))
+              .findFirst()
+              .orElse(left.getFirst()));
+      left.remove(order.getLast());
     }
     return order;
   }
 
-  private HostLoads weighForHeirs(AssignmentDraft layout, List<Address> hosts) {
+  private HostLoads weighForHeirs(AssignmentDraft layout, WorkingLoops loops) {
     return new HostLoads(
         layout,
-        hosts,
+        loops,
         estimatedWorkPerS(),
         setAside,
         conditions.andThen(HostCondition::asHeir),
@@ -167,19 +197,19 @@ final class Balancer {
   }
 
   /**
-   * Gives each of the lightest few hosts one stretch of the orphans. Calls wait for the heir that
-   * has the most actors to load, so the stretches are equal, unless that leaves the heavier heirs
-   * too far above the level. A host that has just returned is light, and the slowest of all.
+   * Gives each heir one stretch of the orphans. Calls wait for the heir that has the most actors to
+   * load, so the stretches are equal, unless that leaves the heavier heirs too far above the level.
+   * A host that has just returned is light, and the slowest of all.
+   *
+   * @param room the load that any heir is known to have room for
    */
-  private static void spread(HostLoads scales, List<Integer> orphans) {
+  private static void spread(
+      HostLoads scales, List<Integer> orphans, List<Integer> heirs, double room) {
     double left = orphans.stream().mapToDouble(scales::weight).sum();
-    List<Integer> pool = scales.poolLightestFirst();
-    int wanted = (int) Math.ceil(HEIRS_PER_HOST * left / scales.mean());
-    List<Integer> heirs = pool.subList(0, Math.min(wanted, Math.min(pool.size(), orphans.size())));
     double total = left + heirs.stream().mapToDouble(scales::load).sum();
     // A few empty hosts would pull the mean so low that the others took nothing.
     double usual = Math.max(total / heirs.size(), scales.load(median(heirs)));
-    double ceiling = (1 + HEIR_BAND) * usual;
+    double ceiling = (1 + HEIR_BAND) * Math.max(usual, room);
     int next = 0;
     for (int i = 0; i < heirs.size(); i++) {
       int heir = heirs.get(i);
@@ -202,15 +232,25 @@ final class Balancer {
    * list.
    */
   void improve(AssignmentDraft layout, List<Address> hosts, long nowMs) {
-    HostLoads scales = new HostLoads(layout, hosts, workPerS, setAside, conditions, store);
+    boolean rescued = evacuation.moveBusy(weigh(layout, WorkingLoops.all(hosts)), nowMs);
+    WorkingLoops loops = workingLoops(layout, hosts);
+    HostLoads scales = weigh(layout, loops);
     scales.limitGains();
     setAside = scales.setAside();
-    int step = Math.ceilDiv(Limits.SHARDS, hosts.size() * ROUNDS_PER_SHARE);
-    if (!evacuation.step(scales, nowMs)
+    int step = Math.ceilDiv(Limits.SHARDS, scales.hosts() * ROUNDS_PER_SHARE);
+    boolean evacuated = Evacuation.moveQuiet(scales) || rescued;
+    // It moves shards behind the back of the scales, so nothing may follow it in this round.
+    boolean packed = packing.step(layout, loops, scales, nowMs);
+    if (!evacuated
+        && !packed
         && !sendHome(scales, step)
         && !clearAroundHotShards(scales, 2 * step)) {
       level(scales, step);
     }
+  }
+
+  private HostLoads weigh(AssignmentDraft layout, WorkingLoops loops) {
+    return new HostLoads(layout, loops, workPerS, setAside, conditions, store);
   }
 
   /** Returns whether any shard was due to go home, even if it must wait for a later round. */
@@ -240,7 +280,8 @@ final class Balancer {
   /** A host that was home to many while the region was small has no claim to them all now. */
   private static boolean roomAtHome(HostLoads scales, int shard) {
     int home = scales.home(shard);
-    return home != ShardMap.NONE && scales.residentLoad(home) < (1 + PARTNER_BAND) * scales.mean();
+    return home != ShardMap.NONE
+        && scales.residentLoad(home) < (1 + PARTNER_BAND) * scales.fairLoad(home);
   }
 
   private static boolean clearAroundHotShards(HostLoads scales, int step) {
@@ -342,7 +383,8 @@ final class Balancer {
    */
   private static boolean helps(HostLoads scales, int shard, int taker, double strain) {
     double weight = scales.weight(shard);
-    return weight <= 0.6 * (scales.load(scales.owner(shard)) - scales.load(taker))
+    return scales.mayGive(scales.owner(shard), taker)
+        && weight <= 0.6 * (scales.load(scales.owner(shard)) - scales.load(taker))
         && (strain <= 0 || strain + weight / scales.mean() <= PARTNER_BAND);
   }
 

@@ -71,6 +71,9 @@ public interface Cluster extends Routes {
   /** The hosts of this region, by the latest assignment. */
   List<MembershipStatus.Host> hosts();
 
+  /** How that assignment divides this node's shards among its loops. */
+  NodeShards nodeShards();
+
   /** How far the other regions that take part are, and when each was last heard. */
   List<MembershipStatus.Link> links();
 

@@ -467,6 +467,11 @@ public final class Membership extends ViewRoutes implements Cluster {
   }
 
   @Override
+  public NodeShards nodeShards() {
+    return NodeShards.of(chart.assignment(), self.address());
+  }
+
+  @Override
   void chartChanged(ViewVersion before) {
     storeTrust.chartChanged(before);
     if (running

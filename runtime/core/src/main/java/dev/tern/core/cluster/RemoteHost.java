@@ -42,7 +42,7 @@ final class RemoteHost {
     return peer;
   }
 
-  /** Whether it owns a shard number that this host owns too. */
+  /** Whether it is among {@link RemoteRegion#pinged}. */
   boolean pinged() {
     return pinged;
   }

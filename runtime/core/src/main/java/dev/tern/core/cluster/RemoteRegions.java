@@ -9,6 +9,7 @@ import dev.tern.core.port.Peer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import java.util.function.ToIntBiFunction;
@@ -49,6 +50,7 @@ final class RemoteRegions {
 
   private long scoutedAtMs = MembershipTimeouts.NEVER;
   private int scouts;
+  private int firstShardOfNode = -1;
 
   /** It takes a look at every shard, so all the pings of one moment share it. */
   private int newsHeldMs;
@@ -103,8 +105,25 @@ final class RemoteRegions {
     for (int shard = 0; shard < Limits.SHARDS; shard++) {
       ownShards.set(shard, self.equals(chart.assignment().owner(shard)));
     }
-    others().forEach(far -> far.match(ownShards, false, loop.millis()));
+    firstShardOfNode = chart.assignment().shardsOnNodeOf(self.address()).nextSetBit(0);
+    others().forEach(far -> far.match(counterparts(far), false, loop.millis()));
     pingAll();
+  }
+
+  /**
+   * The hosts that own a shard number that this one owns too. A spare loop keeps in touch as well,
+   * so that it knows of a cut when it inherits, and troubles only its like on its node's
+   * counterpart.
+   */
+  private List<RemoteHost> counterparts(RemoteRegion far) {
+    if (ownShards.isEmpty()
+        && firstShardOfNode >= 0
+        && far.owner(firstShardOfNode) instanceof RemoteHost owner) {
+      Address like = owner.address().withEndpoint(self.address().endpoint());
+      return List.of(
+          far.hosts().stream().filter(it -> it.address().equals(like)).findAny().orElse(owner));
+    }
+    return ownShards.stream().mapToObj(far::owner).filter(Objects::nonNull).distinct().toList();
   }
 
   void pingAll() {
@@ -175,7 +194,7 @@ final class RemoteRegions {
     RemoteRegion far = region(heard.region());
     if (far != null && far.id != chart.region() && far.learn(heard)) {
       List<RemoteHost> before = far.pinged();
-      far.match(ownShards, true, loop.millis());
+      far.match(counterparts(far), true, loop.millis());
       far.pinged().stream()
           .filter(host -> !before.contains(host))
           .forEach(host -> ping(far, host, false));

@@ -81,6 +81,7 @@ public final class Host implements ShardHost {
   private final EvacuationPacer exodus;
   private final HeadroomGauge strain;
   private final HeapRelief relief;
+  private final MemoryShare share;
   private final NameRefills refills = new NameRefills();
 
   public Host(
@@ -156,6 +157,7 @@ public final class Host implements ShardHost {
             Caller.forActors(loop, withNeeds, cluster),
             withNeeds);
     slots = new HostedShards(context, settings, new Landlord());
+    share = new MemoryShare(loop, settings, budgets, slots::makeRoom);
     context.reads().afterEach(slots::makeRoom);
     door = new HostDispatcher(context, catalog, slots, callers, meters);
     CallPrefetch calls = new CallPrefetch(loop, slots, context.resting(), door::receive);
@@ -190,9 +192,13 @@ public final class Host implements ShardHost {
     strain.await(caughtUp);
   }
 
-  /** Holds so much less for a while, because the heap has been measured to be too full. */
+  /**
+   * Holds less for a while, because the heap has been measured to be too full.
+   *
+   * @param bytes what each of the node's loops would give up, if they all had the same memory
+   */
   public void giveUpMemory(long bytes) {
-    relief.add(bytes);
+    relief.add(share.scale(bytes));
     slots.makeRoom();
   }
 
@@ -437,6 +443,7 @@ public final class Host implements ShardHost {
   }
 
   private void clusterChanged() {
+    share.follow(context.cluster().nodeShards());
     context.chores().hurry();
     slots
         .serving()
