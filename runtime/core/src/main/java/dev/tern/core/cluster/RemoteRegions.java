@@ -50,7 +50,7 @@ final class RemoteRegions {
 
   private long scoutedAtMs = MembershipTimeouts.NEVER;
   private int scouts;
-  private int firstShardOfNode = -1;
+  private int middleShardOfNode = -1;
 
   /** It takes a look at every shard, so all the pings of one moment share it. */
   private int newsHeldMs;
@@ -105,7 +105,8 @@ final class RemoteRegions {
     for (int shard = 0; shard < Limits.SHARDS; shard++) {
       ownShards.set(shard, self.equals(chart.assignment().owner(shard)));
     }
-    firstShardOfNode = chart.assignment().shardsOnNodeOf(self.address()).nextSetBit(0);
+    BitSet ofNode = chart.assignment().shardsOnNodeOf(self.address());
+    middleShardOfNode = ofNode.stream().skip(ofNode.cardinality() / 2).findFirst().orElse(-1);
     others().forEach(far -> far.match(counterparts(far), false, loop.millis()));
     pingAll();
   }
@@ -117,8 +118,8 @@ final class RemoteRegions {
    */
   private List<RemoteHost> counterparts(RemoteRegion far) {
     if (ownShards.isEmpty()
-        && firstShardOfNode >= 0
-        && far.owner(firstShardOfNode) instanceof RemoteHost owner) {
+        && middleShardOfNode >= 0
+        && far.owner(middleShardOfNode) instanceof RemoteHost owner) {
       Address like = owner.address().withEndpoint(self.address().endpoint());
       return List.of(
           far.hosts().stream().filter(it -> it.address().equals(like)).findAny().orElse(owner));
