@@ -182,7 +182,7 @@ final class SpareLoopsTest {
       long each = world.random.nextInt(40 * nodes.size());
       int skewed = world.random.nextInt(Limits.SHARDS);
       int hot = world.random.nextInt(2 * Limits.SHARDS);
-      long hotPerS = 4000 + world.random.nextInt(20_000);
+      long hotPerS = 4000L + world.random.nextInt(20_000);
       load(shard -> shard == hot ? hotPerS : shard < skewed ? each : each / 2);
       world.run(150_000);
     }

@@ -1,0 +1,37 @@
+# One working loop a node, and spares
+
+## The problem
+
+A loop that has a shard pays for each beat: a commit, a fence check, a word to a witness, and several wake-ups with cold caches. Shards were spread evenly over all loops,
+so a node with two paid that twice. [At full size](where-time-goes.md#the-fifth-run) the host loops took 65 µs of a call's 156, and were each about a third busy.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| `host.loops = 1` | As cheap. But a hot actor then empties a whole node, whose shards cost other nodes a further group each, and a node can never use more than one core for actors. |
+| One number of working loops for the whole region | Not built. The balancer would need no change, but one starved machine of 63 would widen them all. |
+| Level nodes, and then the loops within each | Not built. A node with more loops would get no more work than one with few. |
+| **Level the working loops, and let each node choose how many it has** | Kept. |
+
+## The design
+
+- **Which loops work is read from the shards' homes** (`WorkingLoops`), which a coordinator already stores. So nothing new is sent or stored, and a region of an older release is gathered by the ordinary rule.
+- **A node spills and gathers by itself** (`LoopPacking`), and no shard leaves it, so each loop stays with its node's group. [The rules](../runtime/core/membership.md#spare-loops) use 60% and 50%.
+  They were reasoned from [how punctual a busy loop is](moving-on-demand.md), and not tuned. Gathering is needed because loading, a failover or code that is not yet compiled can fill a loop for a while.
+- **Levelling does not fill a node that has spilled** from one that still has a spare. Otherwise the first node to spill would draw shards of other groups.
+- **Spares are the heirs.** A working loop then keeps its one group, and its calls do not wait behind the loading. What a spare inherits is weighed with its node's working loop, so that it does not look like a light host.
+- **A hot shard stays, and the others leave,** as before, but for the spare. Moving the hot shard would make fewer actors cold. It was not tried, since all its calls would wait, and a sequencer may have a long backlog.
+- **Memory follows the shards** (`MemoryShare`). With two loops the working one has 94% of the node's budgets, and with four 91%. One pool that the loops draw on as they need was rejected: a surge at one loop would starve the others.
+
+## What went wrong on the way
+
+- A spare had no shard, so it pinged nobody abroad. It would have inherited in a cut without knowing of it, and taken its first echo for the end of an outage. It now pings one host in each region.
+  Pinging its node's counterpart took the working loops of large regions past the 65 messages a second that `GrowthTest` allows, so it pings that node's spare.
+- With spares among the heirs the median heir was empty, and a node that had just returned inherited a third of the orphans. An heir is now known to have room for a working loop's load.
+
+## What it costs
+
+- A surge that one loop cannot carry is late or refused for about 2 s until the spill begins, and for 2 s more until it ends. The shards that move go cold.
+- A limit that is a fixed size for each loop, such as the 32 MiB of calls in hand, now applies to a node's whole load until it spills.
+- A hot actor's loop has a quarter of a two-loop node's memory, where it had half.
