@@ -19,8 +19,6 @@ const CLUSTERS = new Map([
 ]);
 /** One way, as between the machines of a region at full size. */
 const LAN_US = 1300;
-/** What `tern bench configure` chooses for the peak. */
-const INTERVAL = 'host.commit_interval_us=3000';
 /** The bench prints such a line for each span. */
 const PROGRESS = /^ *\d+ s +peak +([\d,]+) calls\/s.* ([\d.]+)% on time.* (\d+) violations/;
 const SPAN_S = 5;
@@ -29,7 +27,7 @@ const SPAN_S = 5;
 function benchOptions(/** @type {{ nodes: number, loops: number, settings: string[] }} */ cluster, /** @type {string[]} */ given) {
   const isGiven = (/** @type {string} */ option) => given.some((it) => it.split('=')[0] === option);
   const sizes = [`--nodes=${cluster.nodes}`, `--loops=${cluster.loops}`, '--heap-mib=1024', '--untrained'];
-  const settings = [`store.groups=${cluster.nodes}`, 'store.memory_mib=256', ...cluster.settings, ...(isGiven('--defaults') ? [] : [INTERVAL])];
+  const settings = [`store.groups=${cluster.nodes}`, 'store.memory_mib=256', ...cluster.settings];
   return [...sizes.filter((it) => !isGiven(it.split('=')[0] ?? '')), ...settings.flatMap((it) => ['--set', it]), ...given];
 }
 
