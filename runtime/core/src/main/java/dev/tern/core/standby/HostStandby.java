@@ -15,6 +15,7 @@ import dev.tern.core.schema.Catalog;
 import dev.tern.core.store.Store;
 import it.unimi.dsi.fastutil.ints.IntArraySet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** One host's dealings with its region's standby, and which of its actors must survive there. */
@@ -38,6 +39,8 @@ public final class HostStandby {
   private final Store store;
   private final StandbyGate gate;
   private final RegionLease lease;
+  private final SiteCheck site;
+  private final StandbyKeeper keeper;
   private final IntSet markedShared = new IntArraySet();
   private final IntSet markedWhole = new IntArraySet();
 
@@ -52,12 +55,14 @@ public final class HostStandby {
     this.store = store;
     this.gate = new StandbyGate(loop, store, cluster, held);
     this.lease = new RegionLease(loop, store, gate);
+    this.site = new SiteCheck(store, directory, cluster);
     cluster.onChange(lease::wake);
     boolean anyMarked =
         catalog.types().stream()
             .flatMap(it -> it.methods().stream())
             .anyMatch(ActorMethod::survivesRegion);
-    cluster.onChange(new StandbyKeeper(loop, store, directory, cluster, gate, anyMarked)::wake);
+    this.keeper = new StandbyKeeper(loop, store, directory, cluster, gate, anyMarked);
+    cluster.onChange(keeper::wake);
     for (ActorType<?> type : catalog.types()) {
       if (type.survivesRegionAsAWhole()) {
         markedWhole.add(type.id());
@@ -74,6 +79,15 @@ public final class HostStandby {
 
   public RegionLease lease() {
     return lease;
+  }
+
+  /** Takes the latest measure of the regions by their ids, for the placing of the standby. */
+  public void noteSizes(Map<Integer, RegionSize> sizes) {
+    keeper.noteSizes(sizes);
+  }
+
+  public SiteCheck site() {
+    return site;
   }
 
   /** Whether it is a multi-instance actor whose order no copy may be told before it survives. */

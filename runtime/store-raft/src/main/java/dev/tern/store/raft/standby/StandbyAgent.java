@@ -13,11 +13,12 @@ import dev.tern.core.standby.Shipper;
 import dev.tern.core.standby.StandbyHeader;
 import dev.tern.core.standby.StandbyReply;
 import dev.tern.core.standby.StandbyRequest;
-import dev.tern.core.standby.StoredNotices;
 import dev.tern.core.store.LogVector;
+import dev.tern.core.store.Shipping;
 import dev.tern.core.store.ShippingProgress;
 import dev.tern.core.store.StoredNotice;
 import dev.tern.store.raft.machine.StandbyEntries;
+import dev.tern.store.raft.wire.GuestId;
 import dev.tern.store.raft.wire.ReplicaReply;
 import java.util.HashMap;
 import java.util.List;
@@ -42,9 +43,15 @@ public final class StandbyAgent implements AutoCloseable {
   private static final long ROUND_MS = 1000;
 
   /**
-   * The least time between two spans. Each costs a sync on three disks, and a turn of every host.
+   * One span leaves in each such stretch of the wall clock. Each costs a sync on three disks, and a
+   * turn of every host. An output waits for the last of all groups, so they ship in step.
    */
   private static final long SPAN_GAP_MS = 40;
+
+  /** {@link Shipper#progress} or {@link Shipper#await}. */
+  public interface Question {
+    void put(Shipper to, Consumer<ShippingProgress> answer);
+  }
 
   private record Shipment(LedGroup group, long revision, LeadersLog log, Shipper shipper) {
     void close() {
@@ -53,6 +60,8 @@ public final class StandbyAgent implements AutoCloseable {
     }
   }
 
+  private record GuestGroup(GuestId guest, int group) {}
+
   private final Loop loop;
   private final Network network;
   private final GuestDesk desk;
@@ -60,6 +69,7 @@ public final class StandbyAgent implements AutoCloseable {
   private final Executor reader;
   private final Map<Integer, Shipment> shipments = new TreeMap<>();
   private final Map<Integer, Long> keepFrom = new ConcurrentHashMap<>();
+  private final Map<GuestGroup, ArrivedNotices> notices = new HashMap<>();
   private final AtomicBoolean gathering = new AtomicBoolean();
   private List<LedGroup> led = List.of();
   private volatile Topology topology = Topology.EMPTY;
@@ -68,6 +78,7 @@ public final class StandbyAgent implements AutoCloseable {
   private volatile Standby plan = Standby.NEVER;
   private volatile Map<Integer, ShippingProgress> progress = Map.of();
   private volatile Runnable onPlan = () -> {};
+  private volatile Consumer<LogVector> onStored = _ -> {};
 
   /** Takes over the STANDBY protocol of the loop, which is that of {@link #ENDPOINT}. */
   public StandbyAgent(Loop loop, Network network, GuestDesk desk) {
@@ -143,21 +154,34 @@ public final class StandbyAgent implements AutoCloseable {
       loop.scheduleMs(
           Math.max(0, nextSpanAtMs - loop.millis()),
           () -> {
-            nextSpanAtMs = loop.millis() + SPAN_GAP_MS;
+            nextSpanAtMs = loop.millis() + SPAN_GAP_MS - Math.floorMod(loop.wallMs(), SPAN_GAP_MS);
             gathering.set(false);
             shipments.values().forEach(it -> it.shipper().grew());
           });
     }
   }
 
-  /**
-   * As {@link Shipper#progress}. The answer is null if the group is not being shipped from here.
-   */
-  public void progress(int group, LogVector known, Consumer<@Nullable ShippingProgress> answer) {
+  /** Sets the way to the gatherer's {@link #learn}. */
+  public void onStored(Consumer<LogVector> listener) {
+    onStored = listener;
+  }
+
+  /** As {@link Shipper#learn}, if the gatherer's group is being shipped from here. */
+  public void learn(LogVector stored) {
+    loop.execute(
+        () -> {
+          if (shipments.get(Shipping.GATHERER) instanceof Shipment it) {
+            it.shipper().learn(stored);
+          }
+        });
+  }
+
+  /** The answer is null if the group is not being shipped from here. */
+  public void ask(int group, Question question, Consumer<@Nullable ShippingProgress> answer) {
     loop.execute(
         () -> {
           if (shipments.get(group) instanceof Shipment it) {
-            it.shipper().progress(known, answer);
+            question.put(it.shipper(), answer);
           } else {
             answer.accept(null);
           }
@@ -228,6 +252,7 @@ public final class StandbyAgent implements AutoCloseable {
         HolderLink link = holders.link(() -> topology, region);
         LeadersLog log = new LeadersLog(loop, group, link, reader);
         Shipper shipper = new Shipper(loop, group.group(), plan, log, link);
+        shipper.onStored(stored -> onStored.accept(stored));
         shipments.put(group.group(), new Shipment(group, plan.revision(), log, shipper));
       }
     }
@@ -236,6 +261,7 @@ public final class StandbyAgent implements AutoCloseable {
 
   private void round() {
     loop.scheduleMs(ROUND_MS, this::round);
+    notices.values().removeIf(it -> loop.millis() - it.usedAtMs() > PATIENCE_MS);
     Map<Integer, ShippingProgress> latest = new TreeMap<>();
     for (LedGroup group : led) {
       if (shipments.get(group.group()) instanceof Shipment it) {
@@ -250,33 +276,32 @@ public final class StandbyAgent implements AutoCloseable {
     progress = latest;
   }
 
-  /** Only an entry of its own log shows how far a standby is for good. */
-  private void give(HolderMessage.Notices asked) {
-    Output entry = new Output();
-    StandbyEntries.write(new StandbyRequest.Ask(), entry);
+  private ArrivedNotices noticesOf(GuestId guest, int group) {
+    return notices.computeIfAbsent(
+        new GuestGroup(guest, group), _ -> new ArrivedNotices(group, network));
+  }
+
+  private void log(Peer from, HolderMessage.Arrived it) {
     desk.log(
-        asked.guest(),
-        asked.group(),
-        0,
-        entry.toBytes(),
-        (reply, _, _) -> {
-          if (reply.verdict() == ReplicaReply.Verdict.DONE) {
-            StandbyHeader header = StandbyReply.read(new Input(reply.body())).header();
-            loop.execute(() -> StoredNotices.give(asked.notices(), asked.group(), header, network));
-          }
-        });
+        it.guest(),
+        it.group(),
+        it.id(),
+        it.entry(),
+        (reply, others, room) ->
+            loop.execute(
+                () -> {
+                  from.send(new HolderMessage.Logged(reply, others, room));
+                  if (reply.verdict() == ReplicaReply.Verdict.DONE
+                      && StandbyEntries.isRequest(it.entry())) {
+                    StandbyHeader header = StandbyHeader.read(new Input(reply.body()));
+                    noticesOf(it.guest(), it.group()).answered(header, loop.millis());
+                  }
+                }));
   }
 
   private void receive(Peer from, Input message) {
     switch (HolderMessage.read(message)) {
-      case HolderMessage.Arrived it ->
-          desk.log(
-              it.guest(),
-              it.group(),
-              it.id(),
-              it.entry(),
-              (reply, others, room) ->
-                  loop.execute(() -> from.send(new HolderMessage.Logged(reply, others, room))));
+      case HolderMessage.Arrived it -> log(from, it);
       case HolderMessage.AskObjection it -> {
         byte[] objection = new Output().writeString(desk.objectionToHosting()).toBytes();
         ReplicaReply reply = new ReplicaReply(it.id(), ReplicaReply.Verdict.DONE, objection);
@@ -288,7 +313,8 @@ public final class StandbyAgent implements AutoCloseable {
               holder, it.request().asSent(), reply -> from.send(new HolderMessage.Logged(reply)));
         }
       }
-      case HolderMessage.Notices it -> give(it);
+      case HolderMessage.Notices it ->
+          noticesOf(it.guest(), it.group()).add(it.notices(), loop.millis());
       case HolderMessage.Logged it -> holders.receive(it);
       case HolderMessage.KeepLog it -> keepFrom.put(it.group(), it.fromIndex());
       case HolderMessage.ToLog _ -> {} // It is read as Arrived.
