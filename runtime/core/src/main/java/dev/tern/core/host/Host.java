@@ -92,7 +92,6 @@ public final class Host implements ShardHost {
       Catalog catalog,
       HostSettings settings) {
     this.catalog = catalog;
-    exodus = new EvacuationPacer(loop, 1000 * settings.leaveS());
     long memory = settings.memoryBytes();
     HostBudgets budgets = HostBudgets.of(memory, settings.workBytes());
     HostStats stats = new HostStats();
@@ -107,6 +106,7 @@ public final class Host implements ShardHost {
             settings.thresholds().linkPieceBytes(),
             () -> InboxBudget.grantableBytes(budgets.inboxes()),
             this::receive);
+    exodus = new EvacuationPacer(loop, 1000 * settings.leaveS(), links::leaveHeldMs);
     PendingWork chores =
         new PendingWork(loop, () -> links.sent() + stats.count(HostStats.Event.ACTOR_LOADED));
     marks =

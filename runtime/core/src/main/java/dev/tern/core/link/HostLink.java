@@ -17,9 +17,9 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Carries the journals and pushes of all this host's actors to one other host. It takes a piece
- * from each {@link Queue} in turn, and within a queue from each actor, while its {@link LinkWindow}
- * has room. Every other message passes between the pieces. It repeats nothing. See
+ * Carries the journals, pushes and moves of all this host's actors to one other host. It takes a
+ * piece from each {@link Queue} in turn, and within a queue from each actor, while its {@link
+ * LinkWindow} has room. Every other message passes between the pieces. It repeats nothing. See
  * journal/link-flow.md.
  */
 public final class HostLink {
@@ -32,6 +32,11 @@ public final class HostLink {
     int nextBytes();
 
     ShardEnvelope take();
+
+    /** Whether it is one of the very many messages of a leave, which share one turn. */
+    default boolean isOfLeave() {
+      return false;
+    }
 
     /** When its oldest news for a copy was made, or {@link Long#MAX_VALUE} if it has none. */
     default long newsSinceMs() {
@@ -51,6 +56,8 @@ public final class HostLink {
     /** Those that have come with a small message, which should not wait for every backlog. */
     QUIET,
     BUSY,
+    /** In the order given. A large one passes to the next queue, and the rest wait for it. */
+    LEAVE,
     /** One message at a time is in pieces, so that neither end holds many in part. */
     LARGE
   }
@@ -83,6 +90,11 @@ public final class HostLink {
   private final LinkWindow window;
   private final Map<Queue, SequencedSet<Source>> waiting = new EnumMap<>(Queue.class);
   private @Nullable Large large;
+  private @Nullable Source largeOfLeave;
+
+  /** Since when something of a leave has been waiting, if anything is. */
+  private long leaveWaitsSinceMs;
+
   private Queue turn = Queue.QUIET;
   private long turnBytes;
 
@@ -123,7 +135,12 @@ public final class HostLink {
   public void offer(Source source) {
     int bytes = carries(source) ? 0 : source.nextBytes();
     if (bytes > 0) {
-      waiting(bytes <= pieceBytes / 8 ? Queue.QUIET : Queue.BUSY).add(source);
+      if (!source.isOfLeave()) {
+        waiting(bytes <= pieceBytes / 8 ? Queue.QUIET : Queue.BUSY).add(source);
+      } else {
+        leaveWaitsSinceMs = waiting(Queue.LEAVE).isEmpty() ? loop.millis() : leaveWaitsSinceMs;
+        waiting(Queue.LEAVE).add(source);
+      }
       pull();
       if (source.newsSinceMs() != Long.MAX_VALUE && carries(source)) {
         noteLate(source);
@@ -159,6 +176,11 @@ public final class HostLink {
       sinceMs = Math.min(sinceMs, source.newsSinceMs());
     }
     return Math.clamp(nowMs - sinceMs, 0, Integer.MAX_VALUE);
+  }
+
+  /** For how long a leave has given it more than it can take. */
+  long leaveHeldMs() {
+    return waiting(Queue.LEAVE).isEmpty() ? 0 : loop.millis() - leaveWaitsSinceMs;
   }
 
   /** What the peer has last said that its sequencers can take. */
@@ -220,11 +242,25 @@ public final class HostLink {
   }
 
   private boolean hasWork() {
-    return hasWork(Queue.QUIET) || hasWork(Queue.BUSY) || hasWork(Queue.LARGE);
+    return hasWork(Queue.QUIET)
+        || hasWork(Queue.BUSY)
+        || hasWork(Queue.LEAVE)
+        || hasWork(Queue.LARGE);
   }
 
   private boolean hasWork(Queue queue) {
-    return !waiting(queue).isEmpty() || (queue == Queue.LARGE && large != null);
+    return switch (queue) {
+      case QUIET, BUSY -> !waiting(queue).isEmpty();
+      case LEAVE -> !waiting(queue).isEmpty() && !holdsLargeOfLeave();
+      case LARGE -> !waiting(queue).isEmpty() || large != null;
+    };
+  }
+
+  private boolean holdsLargeOfLeave() {
+    if (largeOfLeave instanceof Source it && !isCutting(it) && !waiting(Queue.LARGE).contains(it)) {
+      largeOfLeave = null;
+    }
+    return largeOfLeave != null;
   }
 
   private SequencedSet<Source> waiting(Queue queue) {
@@ -240,6 +276,7 @@ public final class HostLink {
       boolean isLarge = bytes > 2 * pieceBytes && !local;
       if (isLarge || turnBytes >= endBytes || isFull()) {
         waiting(isLarge ? Queue.LARGE : Queue.BUSY).add(source);
+        largeOfLeave = isLarge && source.isOfLeave() ? source : largeOfLeave;
         return;
       }
       peer.send(source.take());

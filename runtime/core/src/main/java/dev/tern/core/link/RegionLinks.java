@@ -141,8 +141,8 @@ public final class RegionLinks {
     if (region == cluster.region()) {
       return owner.send(gate.withNeeds(envelope));
     }
-    if (LoneMessage.bytesOf(body) > 2 * pieceBytes && to(region, shard) instanceof HostLink link) {
-      Runnable send = () -> sendInPieces(link, envelope);
+    if (LoneMessage.takesItsTurn(body, pieceBytes) && to(region, shard) instanceof HostLink link) {
+      Runnable send = () -> link.offer(lone(envelope));
       if (gated) {
         gate.whenSafe(send, () -> {});
       } else {
@@ -153,13 +153,28 @@ public final class RegionLinks {
     return gated ? sendAbroad(owner, envelope) : owner.send(envelope);
   }
 
-  private void sendInPieces(HostLink link, ShardEnvelope envelope) {
-    link.offer(
-        new LoneMessage(
-            envelope,
-            it ->
-                reachable(envelope.to(), envelope.shard())
-                    && it == to(envelope.to(), envelope.shard())));
+  private LoneMessage lone(ShardEnvelope envelope) {
+    return new LoneMessage(
+        envelope,
+        cluster.topology().is(cluster.region(), Topology.Standing.LEAVING),
+        it ->
+            reachable(envelope.to(), envelope.shard())
+                && it == to(envelope.to(), envelope.shard()));
+  }
+
+  /** Whether an attempt of a handover or a bequest still waits for its link. */
+  public boolean carries(int region, int shard, ShardMessage body) {
+    return to(region, shard) instanceof HostLink link
+        && link.carries(lone(new ShardEnvelope(cluster.region(), region, shard, body)));
+  }
+
+  /** For how long this region's leave has given some link more than it can take. */
+  public long leaveHeldMs() {
+    long heldMs = 0;
+    for (HostLink link : linksById) {
+      heldMs = Math.max(heldMs, link.leaveHeldMs());
+    }
+    return heldMs;
   }
 
   /** Sends to a host of another region, through the standby's gate. */

@@ -42,6 +42,9 @@ final class Handover {
   private List<Store.Entry> lastTrades = List.of();
   private Store.@Nullable Entry erasure;
 
+  /** The last attempt, which may still wait for its link. */
+  private @Nullable ShardMessage attempt;
+
   /** Sends the first attempt, if that was packed ahead. */
   private @Nullable IntConsumer packed;
 
@@ -121,12 +124,15 @@ final class Handover {
     retry.follow(shard.host().cluster().owner(region, shard.number()));
     if (!shard.reaches(region)) {
       retry.expedite();
+    } else if (attempt != null && shard.host().links().carries(region, shard.number(), attempt)) {
+      retry.putOff(nowMs);
     } else if (retry.fire(nowMs)) {
       if (packed != null) {
         packed.accept(region);
         packed = null;
       } else {
-        shard.send(region, message(lastMemories));
+        attempt = message(lastMemories);
+        shard.send(region, attempt);
       }
     }
   }
@@ -200,7 +206,10 @@ final class Handover {
   }
 
   private void ready(List<Store.Entry> memories) {
-    packed = onStart == null || ended ? null : shard.exit().prepare(message(memories));
+    if (onStart != null && !ended) {
+      attempt = message(memories);
+      packed = shard.exit().prepare(attempt);
+    }
     onceStarted(
         () -> {
           lastMemories = memories;

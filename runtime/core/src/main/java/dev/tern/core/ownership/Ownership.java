@@ -317,7 +317,9 @@ public final class Ownership {
             return false;
           }
           int successor = shard.host().cluster().topology().successor(region);
-          if (shard.reaches(successor) && retry.fire(nowMs)) {
+          if (shard.host().links().carries(successor, shard.number(), bequest)) {
+            retry.putOff(nowMs);
+          } else if (shard.reaches(successor) && retry.fire(nowMs)) {
             shard.send(successor, bequest);
           }
           return true;
