@@ -15,13 +15,14 @@ import org.slf4j.LoggerFactory;
  * <p>Silence cannot tell a cut link from a busy peer, so it never closes a connection by itself. It
  * starts fresh dials beside the old connection, and the first that gets through takes over. A busy
  * peer loses nothing that way, and a healed link does not wait out TCP's backoff. {@link
- * DialBackoff} keeps those dials from adding much to a busy peer's work.
+ * DialBackoff} and {@link RedialTurns} keep those dials from adding much to a busy peer's work.
  *
  * <p>A node also dials a silent peer in another region through a node of a third, and likewise one
  * whose link a {@link RefusalCheck} has found to refuse connections. It goes back to the direct way
  * once {@link RegionRoutes} finds that sound.
  */
-final class RemotePeer extends PackingPeer implements Connection.Owner, ConnectAttempt.Listener {
+final class RemotePeer extends PackingPeer
+    implements Connection.Owner, ConnectAttempt.Listener, RedialTurns.Waiter {
   private static final Logger LOG = LoggerFactory.getLogger(RemotePeer.class);
 
   /** An acknowledgement takes up to two sweeps and a round trip. */
@@ -45,6 +46,7 @@ final class RemotePeer extends PackingPeer implements Connection.Owner, ConnectA
   private final boolean mayDetour;
   private final RefusalCheck refusalCheck;
   private final DialBackoff backoff;
+  private final RedialTurns turns;
   private @Nullable Connection connection;
 
   /** The node that carries the connection, unless that is direct. */
@@ -58,6 +60,7 @@ final class RemotePeer extends PackingPeer implements Connection.Owner, ConnectA
   private @Nullable ConnectAttempt latest;
 
   private long latestGapMs;
+  private long firstDialMs;
   private long lastWantedMs;
   private long lostThroughMs = Long.MIN_VALUE;
 
@@ -71,6 +74,7 @@ final class RemotePeer extends PackingPeer implements Connection.Owner, ConnectA
     routes = endpoint.transport().routes;
     mayDetour = settings.node() && settings.isFar(address.region());
     backoff = new DialBackoff(endpoint.random());
+    turns = endpoint.transport().redials;
     refusalCheck = new RefusalCheck(endpoint, address, this::goRound);
   }
 
@@ -129,15 +133,33 @@ final class RemotePeer extends PackingPeer implements Connection.Owner, ConnectA
       return;
     }
     redial = endpoint.scheduleMs(REDIAL_EVERY_MS, this::redial);
-    if (!awaitsBusyPeer()) {
-      latestGapMs = backoff.nextGapMs(latest != null && latest.connected());
-      latest = ConnectAttempt.start(endpoint, address, null, this);
-      dials.add(latest);
+    if (latest == null) {
+      firstDialMs = endpoint.millis();
+      dialDirectly();
+    } else if (!awaitsBusyPeer()
+        && turns.take(address, this, latest.connected(), endpoint.millis())) {
+      dialDirectly();
     }
     if (mayDetour && chooseRelay() instanceof Address relay) {
       triedRelay = true;
       dials.add(ConnectAttempt.start(endpoint, address, relay, this));
     }
+  }
+
+  private void dialDirectly() {
+    latestGapMs = backoff.nextGapMs(latest != null && latest.connected());
+    latest = ConnectAttempt.start(endpoint, address, null, this);
+    dials.add(latest);
+  }
+
+  @Override
+  public void dialNow() {
+    endpoint.execute(
+        () -> {
+          if (redial != null && needsConnection() && !awaitsBusyPeer()) {
+            dialDirectly();
+          }
+        });
   }
 
   private boolean awaitsBusyPeer() {
@@ -158,7 +180,7 @@ final class RemotePeer extends PackingPeer implements Connection.Owner, ConnectA
     if (proven != null && dials.stream().noneMatch(it -> proven.equals(it.relay()))) {
       return proven;
     }
-    if (connection == null && dials.getFirst().ageMs() < SUSPECT_AFTER_MS) {
+    if (connection == null && endpoint.millis() - firstDialMs < SUSPECT_AFTER_MS) {
       return null;
     }
     return triedRelay
@@ -168,14 +190,37 @@ final class RemotePeer extends PackingPeer implements Connection.Owner, ConnectA
 
   private void redial() {
     redial = null;
-    boolean wanted = frames.size() > 0 || endpoint.millis() - lastWantedMs < GIVE_UP_AFTER_MS;
-    if (connection == null ? wanted : isSuspect(connection)) {
+    if (needsConnection()) {
       dial();
+    } else {
+      turns.giveUp(address, this);
+      forgetEndedDial();
+    }
+  }
+
+  private boolean needsConnection() {
+    return connection == null
+        ? frames.size() > 0 || endpoint.millis() - lastWantedMs < GIVE_UP_AFTER_MS
+        : isSuspect(connection);
+  }
+
+  /** Once dialling has stopped, a later silence begins afresh. */
+  private void forgetEndedDial() {
+    if (redial == null && !dials.contains(latest)) {
+      latest = null;
+    }
+  }
+
+  private void noteAnswer(ConnectAttempt dial) {
+    turns.giveUp(address, this);
+    if (dial.relay() == null) {
+      turns.answered(address);
     }
   }
 
   @Override
   public void welcomed(ConnectAttempt dial, Channel channel) {
+    noteAnswer(dial);
     dials.remove(dial);
     triedRelay = false;
     if (dial.relay() == null && mayDetour) {
@@ -258,6 +303,7 @@ final class RemotePeer extends PackingPeer implements Connection.Owner, ConnectA
       dials.remove(dial); // The relay will say whether the node is down.
       return;
     }
+    noteAnswer(dial);
     if (refusal != null && !refusal.equals(lastRefusal)) {
       lastRefusal = refusal;
       LOG.warn("{} declined the connection: {}", address, refusal);
@@ -283,6 +329,7 @@ final class RemotePeer extends PackingPeer implements Connection.Owner, ConnectA
   @Override
   public void unanswered(ConnectAttempt dial) {
     dials.remove(dial);
+    forgetEndedDial();
     if (dial.relay() instanceof Address relay) {
       routes.failedThrough(relay);
     } else if (connection == null) {

@@ -47,6 +47,9 @@ public final class Transport implements AutoCloseable {
   /** A guest shares it, since what the two do is joined within the process. */
   final CutNumber cutNumber;
 
+  /** A guest shares these too, since they spare the other process. */
+  final RedialTurns redials;
+
   volatile IntSupplier lagMicros = () -> 0;
 
   private final TransportSettings settings;
@@ -73,6 +76,7 @@ public final class Transport implements AutoCloseable {
     this.sockets = new Sockets(settings);
     this.portOwner = null;
     this.cutNumber = new CutNumber();
+    this.redials = new RedialTurns();
   }
 
   private Transport(Transport portOwner, TransportSettings settings) {
@@ -81,6 +85,7 @@ public final class Transport implements AutoCloseable {
     this.sockets = portOwner.sockets;
     this.portOwner = portOwner;
     this.cutNumber = portOwner.cutNumber;
+    this.redials = portOwner.redials;
     Address shared = portOwner.address(0);
     self = new Address(settings.region(), shared.host(), shared.port(), 0);
   }

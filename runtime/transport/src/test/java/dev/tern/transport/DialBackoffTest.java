@@ -40,6 +40,33 @@ final class DialBackoffTest {
     }
   }
 
+  /** K9601. Alone, each of the twelve would have dialled three times by then. */
+  @Test
+  void theLoopsOfAProcessTakeTurnsAtDiallingAnotherAgain() throws IOException {
+    int peers = 12;
+    List<Socket> taken = new ArrayList<>();
+    try (ServerSocket busy = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+        Transport client = Transport.client(TransportSettings.of("test", "west"))) {
+      long beganNanos = System.nanoTime();
+      for (int id = 0; id < 3; id++) {
+        Endpoint loop = client.endpoint(id);
+        for (int to = 0; to < peers / 3; to++) {
+          Address address = new Address("west", "127.0.0.1", busy.getLocalPort(), to);
+          loop.execute(() -> keepSending(loop, address));
+        }
+      }
+      while (taken.size() < peers + 5) {
+        taken.add(busy.accept());
+      }
+
+      assertThat(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - beganNanos)).isGreaterThan(3000);
+    } finally {
+      for (Socket socket : taken) {
+        socket.close();
+      }
+    }
+  }
+
   @Test
   void aRefusalThatCostAHandshakeEarnsALongerRestThanAClosedPortAndNoTwoAreInStep() {
     DialBackoff backoff = new DialBackoff(new SplittableRandom(1));

@@ -9,7 +9,9 @@ import dev.tern.store.raft.wire.GuestSpace;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
@@ -34,39 +36,36 @@ public record GuestFounders(List<Address> firstGroup, List<GuestSpace> spaces) {
     if (spreads && spaces.isEmpty()) {
       return List.of();
     }
+    Map<Address, String> zones = new HashMap<>();
+    spaces.forEach(it -> zones.putIfAbsent(it.node(), it.zone()));
     if (spreads) {
-      addOthers(chosen, groups * REPLICAS, guest.region());
+      addOthers(chosen, groups * REPLICAS, guest.region(), zones);
     }
     return IntStream.range(0, chosen.size())
         .mapToObj(
             i ->
                 new Node(
                     guest.founderName(i + 1),
-                    spreads ? zoneOf(chosen.get(i)) : "zone-" + (i + 1),
+                    spreads ? zones.getOrDefault(chosen.get(i), "") : "zone-" + (i + 1),
                     chosen.get(i)))
         .toList();
   }
 
   /** Each region's guest begins its search at another node. */
-  private void addOthers(List<Address> chosen, int wanted, int region) {
+  private void addOthers(List<Address> chosen, int wanted, int region, Map<Address, String> zones) {
     List<Address> others = new ArrayList<>();
     spaces.stream().filter(GuestSpace::hasRoom).forEach(it -> others.add(it.node()));
     others.removeAll(chosen);
     Collections.rotate(others, region * (chosen.size() - wanted));
+    Map<String, Integer> inZone = new HashMap<>();
+    chosen.forEach(it -> inZone.merge(zones.getOrDefault(it, ""), 1, Integer::sum));
     while (chosen.size() < wanted && !others.isEmpty()) {
-      List<String> zones = chosen.stream().map(this::zoneOf).toList();
-      chosen.add(
+      Address next =
           Collections.min(
-              others, Comparator.comparingInt(it -> Collections.frequency(zones, zoneOf(it)))));
-      others.remove(chosen.getLast());
+              others, Comparator.comparingInt(it -> inZone.getOrDefault(zones.get(it), 0)));
+      chosen.add(next);
+      others.remove(next);
+      inZone.merge(zones.getOrDefault(next, ""), 1, Integer::sum);
     }
-  }
-
-  private String zoneOf(Address node) {
-    return spaces.stream()
-        .filter(it -> it.node().equals(node))
-        .map(GuestSpace::zone)
-        .findAny()
-        .orElse("");
   }
 }
