@@ -27,3 +27,30 @@ Four nodes with two loops and 9,500 calls a second each, on eight cores. Each se
 
 The hosts chose 6 ms throughout, so the last two rows differ by the machine's noise. Commits are quicker on the longer beat, since a follower's append no longer waits for its last sync.
 The estimate cannot see that. It said that 0.3 to 0.9% of calls were made late, where none were. With a limit of 1% it would have left the long beat 3% of the time, which is why the limit is 2%.
+
+With standbys, in two regions of three nodes that starved their eight cores, a call went from 205 to 186 µs, and from 79 to 85% on time. Syncs fell from 0.23 to 0.17 a call, and socket writes from 0.69 to 0.55.
+
+## A leader on another node
+
+A commit from another node reached its leader 1.3 ms after those of the leader's own, and the leader waits 1.33 ms for a beat's commits. So the local ones waited that out, and the others often missed the round all the same, and then waited 2 ms for the next.
+That is every round where a group has several nodes, and many where a few shards lie away from their leader.
+
+- **Such a commit now leaves early,** by a quarter of the time of the quicker fence checks, which have four legs. The loop wakes for its first lane and dozes after its last.
+- **A loop's lanes share one choice of beat** (`FarBeat`), in which a commit counts by its outputs. With one loop a node, lanes of six outputs took the short beat for their slower commits, and their groups made 838 rounds a second where 667 were needed.
+
+| in turns, at 6 ms | rounds a second | the leader's wait, ms | a commit from the leader's node; from another, ms | store loops and logs, µs a call |
+| --- | --- | --- | --- | --- |
+| one group for the region, no head start | 321; 324 | 1.1 | 8.5; 11.5 | 24.7 |
+| with it | 221; 212 | 0.6 | 7.6; 10.5 | 19.7 |
+| a group for each node and one loop, no head start | 801 | 0.5 | 5.8; 9.3 | 25.9 |
+| with it | 724 | 0.3 | 5.7; 9.0 | 24.6 |
+
+The machine was very busy for the first two rows, and 82% and 88% of their calls were on time. In the last two a twentieth of the calls lay away from their leader, and as many were on time either way.
+
+## What was not kept
+
+| idea | what it gave |
+| --- | --- |
+| The leader waits 2.5 ms for far commits, as for [unhurried ones](one-round-a-beat.md) | With standbys, 2% fewer rounds, and commits 0.1 ms slower. |
+| Answers from copies wait for the beat's fence check, to share its write | 3% fewer socket writes, and no CPU that showed. Each such answer is 3 ms later. |
+| Reads ride on far commits, and answers from copies wait too | 20% fewer socket writes, 4% fewer wake-ups, and 1.5 µs less in the store's loop. On time fell from 99.2 to 98.5%. At full size 60% of reads are on time and 43% of updates, and riding would make reads as late as updates. |

@@ -3,6 +3,7 @@ package dev.tern.core.host;
 import dev.tern.core.Limits;
 import dev.tern.core.shard.CommitPipeline;
 import dev.tern.core.shard.HostContext;
+import dev.tern.core.shard.LoopBeats;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -28,6 +29,7 @@ final class HostedShards {
   private final HostSettings settings;
   private final ShardLifecycle.Landlord landlord;
   private final List<CommitPipeline> lanes = new ArrayList<>();
+  private final LoopBeats beats;
   private final FenceFailureLatch doubt;
   private final @Nullable ShardLifecycle[] slots = new ShardLifecycle[Limits.SHARDS];
 
@@ -43,14 +45,14 @@ final class HostedShards {
     this.context = context;
     this.settings = settings;
     this.landlord = landlord;
+    this.beats =
+        new LoopBeats(context.loop(), settings.commitIntervalNanos(), settings.longIntervalNanos());
     this.doubt = new FenceFailureLatch(context);
   }
 
   private CommitPipeline laneOf(int group) {
     while (lanes.size() <= group) {
-      lanes.add(
-          new CommitPipeline(
-              context, lanes.size(), settings.commitIntervalNanos(), settings.longIntervalNanos()));
+      lanes.add(new CommitPipeline(context, lanes.size(), beats));
     }
     return lanes.get(group);
   }

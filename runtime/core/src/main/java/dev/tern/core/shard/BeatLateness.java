@@ -58,15 +58,16 @@ final class BeatLateness {
 
   /**
    * Notes how long a commit took. A call also waits for the loop to run and answer the others of
-   * its beat. After a stall it is late on any beat.
+   * its beat. After a stall it is late on any beat. A usual commit has a weight of 1.
    */
-  void committed(long tookNanos, double busyShare) {
+  void committed(long tookNanos, double busyShare, double weight) {
     double spareNanos = callNanos - beatNanos * busyShare - tookNanos;
+    double step = weight / COMMITS_REMEMBERED;
     double onTime = shareWithin(spareNanos, shortNanos);
     double madeLate = onTime - shareWithin(spareNanos, beatNanos);
-    lateAnywayShare += (1 - onTime - lateAnywayShare) / COMMITS_REMEMBERED;
+    lateAnywayShare += (1 - onTime - lateAnywayShare) * step;
     double allowed = mostLateShare + lateForEachLate * lateAnywayShare;
-    lateShare = Math.min(lateShare + (madeLate - lateShare) / COMMITS_REMEMBERED, 2 * allowed);
+    lateShare = Math.min(lateShare + (madeLate - lateShare) * step, 2 * allowed);
     tooLate = lateShare > allowed * (tooLate ? RESUME_SHARE : 1);
   }
 

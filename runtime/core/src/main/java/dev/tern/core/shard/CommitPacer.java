@@ -22,8 +22,6 @@ final class CommitPacer {
    */
   private static final long DISTANT_FLOOR_NANOS = 1_800_000;
 
-  private static final long FLOOR_STEP_NANOS = 10_000;
-
   private static final int MOST_DISTANT_CHECKS = 4;
 
   /** One update holds up to three outputs: its save, its key's record and its answer. */
@@ -37,9 +35,6 @@ final class CommitPacer {
 
   private static final int QUIET_POINTS = 8;
   private static final int OVERLAP_POINTS = 4;
-
-  /** The time that a call may spend at its host. */
-  private static final double LONG_BEATS_A_CALL = 2.3;
 
   /**
    * Callers who wait for their answers send nothing while a commit is in flight, and a long beat
@@ -62,17 +57,13 @@ final class CommitPacer {
   private static final int AWAKE_ONE_IN = 8;
 
   private final HostContext host;
+  private final int group;
   private final long intervalNanos;
   private final long longIntervalNanos;
   private final BeatLateness longBeat;
   private final BeatLateness middleBeat;
-
-  /** As long as the middle one, for distant replicas. */
-  private final BeatLateness farBeat;
-
-  /** The short beat for distant replicas. By default every other one falls on a far beat. */
-  private final long hurriedNanos;
-
+  private final FarBeat far;
+  private final CheckFloor checkFloor = new CheckFloor(DISTANT_NANOS);
   private double meanEarlyOutputs;
   private double meanOutputs;
   private boolean callsOverlap;
@@ -88,24 +79,22 @@ final class CommitPacer {
   private int points = MOST_POINTS;
   private long meanCommitNanos;
   private long meanCheckNanos;
-
-  /** About one check in nine is quicker. */
-  private long checkFloorNanos;
-
   private long committedAtNanos;
   private boolean slow;
   private boolean distant;
 
-  CommitPacer(HostContext host, long intervalNanos, long longIntervalNanos) {
+  /** Whether the group's leader was on this node at the last answer. */
+  private boolean ledHere = true;
+
+  CommitPacer(HostContext host, int group, LoopBeats beats) {
     this.host = host;
-    this.intervalNanos = intervalNanos;
-    this.longIntervalNanos = longIntervalNanos;
-    double callNanos = LONG_BEATS_A_CALL * longIntervalNanos;
-    long middleNanos = (intervalNanos + longIntervalNanos) / 2;
-    this.hurriedNanos = Math.max(intervalNanos / 2, Math.min(intervalNanos, DISTANT_NANOS));
-    this.longBeat = BeatLateness.near(longIntervalNanos, intervalNanos, callNanos);
-    this.middleBeat = BeatLateness.near(middleNanos, intervalNanos, callNanos);
-    this.farBeat = BeatLateness.far(middleNanos, hurriedNanos, callNanos);
+    this.group = group;
+    this.intervalNanos = beats.intervalNanos;
+    this.longIntervalNanos = beats.longIntervalNanos;
+    this.longBeat = BeatLateness.near(longIntervalNanos, intervalNanos, beats.callNanos);
+    this.middleBeat =
+        BeatLateness.near((intervalNanos + longIntervalNanos) / 2, intervalNanos, beats.callNanos);
+    this.far = beats.far;
     this.dozedForNanos = longAgoNanos();
   }
 
@@ -146,15 +135,17 @@ final class CommitPacer {
    * the beat then grows by half. The mean moves slowly, and must fall well back, so that the hosts
    * of a group stay on one beat.
    */
-  void committed(long tookNanos) {
+  void committed(long tookNanos, int outputs) {
     committedAtNanos = host.loop().nanos();
     meanCommitNanos += (Math.min(tookNanos, 4 * intervalNanos) - meanCommitNanos) / 64;
     slow = meanCommitNanos > (slow ? intervalNanos * 5 / 4 : intervalNanos * 3 / 2);
-    longBeat.committed(tookNanos, host.loop().busyShare());
-    middleBeat.committed(tookNanos, host.loop().busyShare());
-    // The caller is taken to be as far away as the replicas.
-    farBeat.committed(tookNanos + checkFloorNanos, host.loop().busyShare());
+    longBeat.committed(tookNanos, host.loop().busyShare(), 1);
+    middleBeat.committed(tookNanos, host.loop().busyShare(), 1);
     judgeDistance();
+    if (distant) {
+      // The caller is taken to be as far away as the replicas.
+      far.committed(tookNanos + checkFloor.nanos(), outputs, callsOverlap);
+    }
   }
 
   /** Notes how many outputs later commits had when one that carried so many was confirmed. */
@@ -186,6 +177,7 @@ final class CommitPacer {
     lastSealNanos = sealedNanos;
     host.reads().lead().sealed(shards);
     boolean dozes = shards >= LEAST_SHARDS_TO_DOZE && host.leaseMs() == 0;
+    dozes = distant ? far.sealed(ledHere, dozes) : dozes;
     dozesOnceGathered = dozes && staysAwakeAfter(sealedNanos);
     if (dozesOnceGathered) {
       host.loop().doze(Math.min(meanCommitNanos, beatNanos() / 2), 0);
@@ -199,9 +191,11 @@ final class CommitPacer {
     long nowNanos = host.loop().nanos();
     long waitNanos = waitNanos(lastSealNanos, false, 0);
     long leadNanos = intervalNanos / 32 + Math.min(host.reads().lead().nanos(), beatNanos() / 3);
+    leadNanos += distant ? far.wakeEarlierNanos(ledHere) : 0;
     long holdNanos = gathers() ? leadNanos + longIntervalNanos * 3 / 4 : 0;
     if (host.loop().doze(waitNanos - leadNanos, holdNanos)) {
       dozedForNanos = nowNanos + waitNanos;
+      far.dozedForNanos = dozedForNanos + headStartNanos();
     }
   }
 
@@ -212,13 +206,9 @@ final class CommitPacer {
 
   /** Whether waiting gathers more calls, and most of them have the time for it. */
   boolean gathers() {
-    return callsKeepComing() && !distant && !slow;
-  }
-
-  private boolean callsKeepComing() {
     // Only commits are measured, so what they showed says nothing of later callers who only read.
     boolean writing = host.loop().nanos() - committedAtNanos < 4 * longIntervalNanos;
-    return writing && callsOverlap;
+    return writing && !distant && !slow && callsOverlap;
   }
 
   /**
@@ -228,18 +218,22 @@ final class CommitPacer {
    */
   void checked(long tookNanos) {
     meanCheckNanos += (Math.min(tookNanos, 6 * DISTANT_NANOS) - meanCheckNanos) / 64;
-    checkFloorNanos += tookNanos < checkFloorNanos ? -8 * FLOOR_STEP_NANOS : FLOOR_STEP_NANOS;
-    checkFloorNanos = Math.min(checkFloorNanos, DISTANT_NANOS);
+    checkFloor.note(tookNanos);
     judgeDistance();
+    if (!ledHere) {
+      far.checkedElsewhere(tookNanos);
+    }
   }
 
   /** Commits count too, since checks may be rare, and made only when a commit was overdue. */
   private void judgeDistance() {
+    ledHere = !host.store().isLedElsewhere(group);
     int sixths = distant ? 5 : 6;
     long commitsAllowNanos = meanCommitNanos * 2 / 3;
     distant =
         (Math.min(meanCheckNanos, commitsAllowNanos) > DISTANT_NANOS * sixths / 6
-                || Math.min(checkFloorNanos, commitsAllowNanos) > DISTANT_FLOOR_NANOS * sixths / 6)
+                || Math.min(checkFloor.nanos(), commitsAllowNanos)
+                    > DISTANT_FLOOR_NANOS * sixths / 6)
             && meanCheckNanos < DISTANT_NANOS * (distant ? 5 : 4);
   }
 
@@ -266,7 +260,7 @@ final class CommitPacer {
     long sinceNanos = host.loop().nanos() - lastNanos;
     long stretchedNanos = Math.min(typicalNanos / 4, LONGEST_BEAT_NANOS);
     long beatNanos = beatNanos();
-    long dozeNanos = dozedForNanos - lastNanos;
+    long dozeNanos = (distant ? far.dozedForNanos - headStartNanos() : dozedForNanos) - lastNanos;
     boolean overslept = dozeNanos > beatNanos / 8 && sinceNanos >= dozeNanos;
     boolean afterLull = sinceNanos >= 2 * beatNanos && !gathers();
     if (stretchedNanos > beatNanos || afterLull || overslept) {
@@ -275,15 +269,17 @@ final class CommitPacer {
     // Regions take turns, in case they share a machine or a link.
     long phaseNanos =
         host.loop().wallMicros() * 1000 + host.cluster().region() * longIntervalNanos / 5;
-    long untilNanos = beatNanos - Math.floorMod(phaseNanos, beatNanos);
+    long untilNanos = beatNanos - Math.floorMod(phaseNanos + headStartNanos(), beatNanos);
     return sinceNanos + untilNanos < beatNanos / 4 ? untilNanos + beatNanos : untilNanos;
+  }
+
+  private long headStartNanos() {
+    return distant ? far.headStartNanos(ledHere) : 0;
   }
 
   private long beatNanos() {
     if (distant) {
-      boolean unhurried =
-          longIntervalNanos > intervalNanos && callsKeepComing() && farBeat.leavesTime();
-      return unhurried ? farBeat.beatNanos : hurriedNanos;
+      return far.nanos();
     }
     if (unhurried()) {
       return longBeat.leavesTime() ? longBeat.beatNanos : middleBeat.beatNanos;

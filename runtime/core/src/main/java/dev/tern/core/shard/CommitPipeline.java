@@ -69,11 +69,11 @@ public final class CommitPipeline {
 
   private int resendMs = FIRST_RESEND_MS;
 
-  public CommitPipeline(HostContext host, int group, long intervalNanos, long longIntervalNanos) {
+  public CommitPipeline(HostContext host, int group, LoopBeats beats) {
     this.host = host;
     this.group = group;
     this.windowBytes = Math.max(host.thresholds().commitBytes(), host.budgets().memoryBytes() / 32);
-    this.cadence = new CommitPacer(host, intervalNanos, longIntervalNanos);
+    this.cadence = new CommitPacer(host, group, beats);
     this.reads = new ReadGate(host, group, cadence, this::idle, this::sealDue);
     this.lastSealNanos = cadence.longAgoNanos();
   }
@@ -401,7 +401,7 @@ public final class CommitPipeline {
     }
     if (flight.writes && !flight.resent) {
       host.stats().add(HostStats.Event.COMMIT_MICROS, tookNanos / 1000);
-      cadence.committed(tookNanos);
+      cadence.committed(tookNanos, flight.gate.size());
       if (cadence.staysAwakeAfter(flight.sealedNanos)) {
         int carried = flight.gate.size();
         // After the calls that this turn has read.

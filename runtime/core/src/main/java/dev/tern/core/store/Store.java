@@ -125,6 +125,11 @@ public interface Store {
     return false;
   }
 
+  /** Whether the group's requests go to a leader on another node, which passes them on. */
+  default boolean isLedElsewhere(int group) {
+    return false;
+  }
+
   /**
    * Says which shards this loop's node hosts. A group is best led where most of its shards are, so
    * that a commit crosses the network once.

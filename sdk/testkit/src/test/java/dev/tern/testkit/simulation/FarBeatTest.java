@@ -16,8 +16,9 @@ import org.junit.jupiter.api.Test;
 
 /** Which beat a host takes with a node's default settings, where the replicas are distant. */
 final class FarBeatTest {
-  private static final long CHECK_MS = 3;
-
+  private long checkMs = 3;
+  private boolean ledElsewhere;
+  private long lastCommitMs;
   private int commits;
   private int calls;
   private int answers;
@@ -60,6 +61,20 @@ final class FarBeatTest {
   @Test
   void anOperatorWhoAllowsNoLongIntervalKeepsTheShortBeat() {
     assertThat(beatMsUnderLoad(start(4))).isBetween(2.9, 3.1);
+  }
+
+  @Test
+  void aCommitForALeaderOnAnotherNodeLeavesEarlyByTheTimeOfItsWayThere() {
+    Scenario scenario = start(8);
+    checkMs = 8;
+    beatMsUnderLoad(scenario);
+    long onTheBeatMs = lastCommitMs;
+
+    ledElsewhere = true;
+    beatMsUnderLoad(scenario);
+
+    assertThat(beatMsUnderLoad(scenario)).isBetween(5.9, 6.1);
+    assertThat(Math.floorMod(onTheBeatMs - lastCommitMs, 6)).isEqualTo(2);
   }
 
   @Test
@@ -146,12 +161,18 @@ final class FarBeatTest {
       }
       return new ForwardingStore(store) {
         @Override
+        public boolean isLedElsewhere(int group) {
+          return ledElsewhere;
+        }
+
+        @Override
         public void check(int group, Commit commit, Consumer<Result<int[]>> done) {
-          loop.scheduleMs(CHECK_MS, () -> super.check(group, commit, done));
+          loop.scheduleMs(checkMs, () -> super.check(group, commit, done));
         }
 
         @Override
         public void commit(int group, Commit commit, Consumer<Result<int[]>> done) {
+          lastCommitMs = loop.wallMs();
           long delayMs = commitMs.applyAsLong(++commits);
           super.commit(
               group, commit, result -> loop.scheduleMs(delayMs, () -> done.accept(result)));

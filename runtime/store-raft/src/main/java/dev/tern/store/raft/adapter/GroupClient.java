@@ -63,6 +63,10 @@ public final class GroupClient {
         .anyMatch(it -> it.port() == endpoint.port() && it.host().equals(endpoint.host()));
   }
 
+  boolean isLedElsewhere() {
+    return finder.leader() instanceof ReplicaLiveness leader && !leader.inProcess();
+  }
+
   /** Those of the {@link #knownMembers} that do not answer, or have not caught up. */
   List<Address> absentMembers() {
     return finder.contacts().stream()

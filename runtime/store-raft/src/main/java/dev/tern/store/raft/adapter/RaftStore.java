@@ -73,6 +73,11 @@ public final class RaftStore implements Store {
   }
 
   @Override
+  public boolean isLedElsewhere(int group) {
+    return routes.client(group).isLedElsewhere();
+  }
+
+  @Override
   public void hostedHere(BitSet shards) {
     routes.hostedHere(shards);
   }
