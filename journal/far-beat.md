@@ -11,6 +11,8 @@ While calls keep coming, a host with distant replicas takes the beat halfway bet
 Every other short beat falls on a long one, so loops that disagree still share rounds. A beat of 4.5 ms would not, and is left out.
 
 - **Callers who wait for their answers** are told as before, by whether calls arrive during a commit. Between machines a commit may be confirmed just after the next has left, so the outputs of all later commits count, and not only those of the open one.
+  That is not enough. Callers who began at different beats overlap for good, and four of them made a quarter fewer calls in a test. So a loop also needs 1,500 outputs a second, which is about 1,700 of the peak's calls, and leaves the long beat below 1,000.
+  A larger crowd of waiting callers still gets it, and may then make a quarter fewer calls.
 - **`BeatLateness` has a second rule.** It estimates the share of calls that 6 ms makes late and 3 ms would not, with the caller as far away as the replicas. That may be 2%, and four times the share that is late on either beat.
   So the short beat is taken only where it keeps nearly all calls on time and the long one does not. Where both miss, as at full size, the cheaper one gives more on-time calls for each core.
 - An operator who has set the long interval to the short one, for a tight deadline, keeps the short beat. The bench no longer sets an interval across machines, unless a deadline is under 20 ms.
@@ -54,3 +56,22 @@ The machine was very busy for the first two rows, and 82% and 88% of their calls
 | The leader waits 2.5 ms for far commits, as for [unhurried ones](one-round-a-beat.md) | With standbys, 2% fewer rounds, and commits 0.1 ms slower. |
 | Answers from copies wait for the beat's fence check, to share its write | 3% fewer socket writes, and no CPU that showed. Each such answer is 3 ms later. |
 | Reads ride on far commits, and answers from copies wait too | 20% fewer socket writes, 4% fewer wake-ups, and 1.5 µs less in the store's loop. On time fell from 99.2 to 98.5%. At full size 60% of reads are on time and 43% of updates, and riding would make reads as late as updates. |
+| The same with two loops a node, on a busier machine | 26% fewer socket writes, and 72.9 µs a call for 73.2. With a check whenever a commit outlasts the beat, 12% fewer, and 72.0 µs. |
+| A sync that does not write the inode | That is 1.6 µs a call. On ext4 with no journal each sync writes the file's new time of change, and a process cannot turn that off. |
+
+## What is left on the store's side
+
+A round wakes the store's three loops about nine times, and each log's thread five. In a profile at 6 ms, with two loops a node, no method of Tern's took over 0.3 µs itself.
+
+| threads | µs a call | of which |
+| --- | --- | --- |
+| store loops | 14.7 | 3.5 in sleeping and waking, 1.7 in waking others, 1.3 in reading and writing sockets |
+| logs | 12.1 | 5.6 in the sync, 1.6 in the fault shim, 1.6 in waiting for work |
+| applying | 4.6 | It was 6.9 while each entry asked RocksDB for [the clock's row](#the-clocks-row). |
+
+A sixth of all packets are bare acknowledgements. Linux sends one at the second small segment, so a follower's answer to a fence check costs two packets.
+
+## The clock's row
+
+Each entry reads its group's clock. Without a standby nothing writes that row, so the read went through to RocksDB. An absent row was remembered, but a group has one from its first cold start on.
+Now the last row read from the system shard is remembered either way. The leader applies a round in about 70 µs, where it took 160. With a standby the row is in the overlay, so this gains nothing there.

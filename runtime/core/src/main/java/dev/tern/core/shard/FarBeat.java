@@ -21,6 +21,16 @@ final class FarBeat {
 
   private static final int MOST_WEIGHT = 4;
 
+  /**
+   * With fewer outputs in a long beat, the loop keeps the short one. Callers who wait for their
+   * answers overlap when a commit outlasts the beat, and nothing but their number tells them from a
+   * crowd.
+   */
+  private static final int LEAST_OUTPUTS_TO_BEGIN = 9;
+
+  private static final int LEAST_OUTPUTS_TO_GO_ON = 6;
+  private static final int BEATS_COUNTED = 32;
+
   private final Loop loop;
   private final BeatLateness lateness;
   private final CheckFloor floorElsewhere =
@@ -32,6 +42,9 @@ final class FarBeat {
   private final long longNanos;
   private final long rememberedNanos;
   private double meanOutputs = 1;
+  private long countedOutputs;
+  private long countedFromNanos;
+  private boolean crowded;
   private long overlappedAtNanos;
   private long leftEarlyAtNanos;
   private long dozedHereAtNanos;
@@ -48,13 +61,14 @@ final class FarBeat {
     lateness = BeatLateness.far(longNanos, shortNanos, callNanos);
     rememberedNanos = BEATS_REMEMBERED * longNanos;
     dozedForNanos = loop.nanos() - rememberedNanos;
+    countedFromNanos = loop.nanos();
     overlappedAtNanos = dozedForNanos;
     leftEarlyAtNanos = dozedForNanos;
     dozedHereAtNanos = dozedForNanos;
   }
 
   long nanos() {
-    return isRecent(overlappedAtNanos) && lateness.leavesTime() ? longNanos : shortNanos;
+    return crowded && isRecent(overlappedAtNanos) && lateness.leavesTime() ? longNanos : shortNanos;
   }
 
   /**
@@ -69,6 +83,18 @@ final class FarBeat {
     lateness.committed(tookNanos, loop.busyShare(), weight);
     if (callsOverlap) {
       overlappedAtNanos = loop.nanos();
+    }
+    count(outputs);
+  }
+
+  private void count(int outputs) {
+    countedOutputs += outputs;
+    long spanNanos = loop.nanos() - countedFromNanos;
+    if (spanNanos >= BEATS_COUNTED * longNanos) {
+      int leastOutputs = crowded ? LEAST_OUTPUTS_TO_GO_ON : LEAST_OUTPUTS_TO_BEGIN;
+      crowded = countedOutputs * longNanos >= leastOutputs * spanNanos;
+      countedOutputs = 0;
+      countedFromNanos = loop.nanos();
     }
   }
 

@@ -50,6 +50,7 @@ final class SharedBeatTest {
     for (int i = 0; i < 1000; i++) {
       beat.committed(8 * World.MS, quickOutputs, true);
       beat.committed(15 * World.MS, slowOutputs, false);
+      world.runForMs(6);
     }
   }
 }

@@ -102,6 +102,22 @@ final class FarBeatTest {
     assertThat(answers).as("each calls every 9 ms, and not every 12").isGreaterThan(950);
   }
 
+  @Test
+  void aFewWhoWaitKeepItThoughTheirCallsOverlap() {
+    Scenario scenario = start(8);
+    commitMs = _ -> 5;
+    beatMsUnderLoad(scenario);
+    for (int i = 0; i < 4; i++) {
+      callForEver(scenario);
+      scenario.world.runForMs(3);
+    }
+    scenario.world.runForMs(3000);
+
+    answers = 0;
+    scenario.world.runForMs(900);
+    assertThat(answers).isGreaterThan(380);
+  }
+
   private Scenario start(long longIntervalMs) {
     Scenario scenario = new Scenario(new Distant(longIntervalMs));
     scenario.settled(scenario.inWest, Requests.append("idle", 1, 0));
