@@ -50,6 +50,14 @@ final class GateQueue {
     return recent.peek() instanceof Held oldest ? nowMs - oldest.sinceMs() : 0;
   }
 
+  /** The needs of the first in line if they are not stored, unless {@code other} is older. */
+  LogVector oldestUnstored(LogVector stored, LogVector other) {
+    Held first = overdue.isEmpty() ? recent.peek() : overdue.peek();
+    return first != null && !stored.reaches(first.needs()) && other.reaches(first.needs())
+        ? first.needs()
+        : other;
+  }
+
   /** A running count. */
   long dropped() {
     return dropped;

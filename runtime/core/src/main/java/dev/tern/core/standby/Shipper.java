@@ -6,15 +6,16 @@ import dev.tern.core.port.Result;
 import dev.tern.core.standby.StandbyHeader.Role;
 import dev.tern.core.store.DiskRoom;
 import dev.tern.core.store.LogVector;
+import dev.tern.core.store.Shipping;
 import dev.tern.core.store.ShippingProgress;
 import dev.tern.core.store.ShippingProgress.State;
 import dev.tern.core.store.ShippingProgress.Successor;
 import dev.tern.core.store.StoredNotice;
-import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -48,8 +49,6 @@ public final class Shipper {
    */
   private static final int TRAILING_SPARE_PARTS = 4;
 
-  private record Poll(long dueMs, Consumer<ShippingProgress> answer) {}
-
   private final Loop loop;
   private final int group;
   private final Standby plan;
@@ -63,7 +62,8 @@ public final class Shipper {
   private final LagGauge lag;
   private final StoredNotices notices;
   private final long endAtStart;
-  private final ArrayDeque<Poll> polls = new ArrayDeque<>();
+  private final ProgressPolls polls = new ProgressPolls(this::progress);
+  private Consumer<LogVector> onStored = _ -> {};
   private LogVector stored;
   private long lateUntilMs = Long.MIN_VALUE;
   private long spareUntilMs = Long.MIN_VALUE;
@@ -127,25 +127,45 @@ public final class Shipper {
     }
   }
 
-  /** Serves {@link dev.tern.core.store.Shipping#hurry}. */
+  /** Serves {@link Shipping#hurry}. */
   public void hurry(StoredNotice notice) {
     if (notice.term() == plan.term() && succession == null) {
       notices.add(notice);
     }
   }
 
-  /** Serves {@link dev.tern.core.store.Shipping#progress}. It may answer in this turn. */
-  public void progress(LogVector known, Consumer<ShippingProgress> answer) {
-    if (known.term() == plan.term()) {
+  /** Sets the way to the {@link Shipping#GATHERER}'s {@link #learn}. What takes it may be lost. */
+  public void onStored(Consumer<LogVector> listener) {
+    onStored = listener;
+  }
+
+  /** Takes another's word of what is stored. That says nothing of any term but its own. */
+  public void learn(LogVector known) {
+    if (known.term() == plan.term() && !stored.covers(known)) {
       stored = stored.merge(known);
+      polls.answer(stored, Long.MIN_VALUE);
     }
-    boolean news =
-        known.term() < plan.term()
-            || (known.term() == plan.term() && known.position(group) < stored.position(group));
-    if (news || closed) {
+  }
+
+  /** Serves {@link Shipping#progress}. It may answer in this turn. */
+  public void progress(LogVector known, Consumer<ShippingProgress> answer) {
+    answerOnce(known, it -> it.position(group) > known.position(group), answer);
+  }
+
+  /** Serves {@link Shipping#await}. It may answer in this turn. */
+  public void await(LogVector known, LogVector needs, Consumer<ShippingProgress> answer) {
+    answerOnce(known, it -> it.reaches(needs), answer);
+  }
+
+  private void answerOnce(
+      LogVector known, Predicate<LogVector> met, Consumer<ShippingProgress> answer) {
+    learn(known);
+    Predicate<LogVector> isNews =
+        known.term() == plan.term() ? met : _ -> known.term() < plan.term();
+    if (closed || isNews.test(stored)) {
       answer.accept(progress());
     } else {
-      polls.add(new Poll(loop.millis() + LONGEST_POLL_MS - TICK_MS, answer));
+      polls.add(loop.millis() + LONGEST_POLL_MS - TICK_MS, isNews, answer);
     }
   }
 
@@ -191,7 +211,7 @@ public final class Shipper {
   public void close() {
     closed = true;
     copy.close();
-    answerPolls(Long.MAX_VALUE);
+    polls.answer(stored, Long.MAX_VALUE);
   }
 
   private State state() {
@@ -262,7 +282,7 @@ public final class Shipper {
       LogVector all = stored.merge(log.vector());
       forked = all.forked() && all.term() == plan.term();
       pump();
-      answerPolls(loop.millis());
+      polls.answer(stored, loop.millis());
       loop.scheduleMs(TICK_MS, this::tick);
     }
   }
@@ -360,14 +380,10 @@ public final class Shipper {
     held = succession == null ? held : succession.storedOf(held, vector);
     if (held > stored.position(group)) {
       stored = stored.raised(group, held, furthest.history());
-      answerPolls(Long.MAX_VALUE);
-    }
-  }
-
-  private void answerPolls(long dueByMs) {
-    ShippingProgress progress = progress();
-    for (int left = polls.size(); left > 0 && polls.element().dueMs() <= dueByMs; left--) {
-      polls.remove().answer().accept(progress);
+      polls.answer(stored, Long.MIN_VALUE);
+      if (group != Shipping.GATHERER) {
+        onStored.accept(stored);
+      }
     }
   }
 }

@@ -10,16 +10,12 @@ import dev.tern.core.port.Loop;
 import dev.tern.core.port.Message;
 import dev.tern.core.port.Peer;
 import dev.tern.core.port.Protocol;
-import dev.tern.core.port.Result;
 import dev.tern.core.store.LogVector;
 import dev.tern.core.store.Shipping;
-import dev.tern.core.store.ShippingProgress;
 import dev.tern.core.store.Store;
 import dev.tern.core.store.StoredNotice;
-import java.util.BitSet;
 import java.util.List;
 import java.util.function.BooleanSupplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +33,8 @@ public final class StandbyGate {
   /** By then the spare should have stepped in. */
   private static final int STALLED_AFTER_MS = 1400;
 
+  private static final int ADVANCING_MS = 1500;
+
   /** For so long a build with no marked method bears with holders that are far behind. */
   static final long SLOWNESS_BORNE_MS = 30_000;
 
@@ -49,7 +47,6 @@ public final class StandbyGate {
   private static final int EARLY_PAUSE_MS = 1000;
 
   private static final int OVERHEAD_BYTES = 128;
-  private static final int POLL_AGAIN_MS = 20;
   private static final int SWEEP_MS = 500;
 
   /**
@@ -67,18 +64,8 @@ public final class StandbyGate {
   private final Routes routes;
   private final GateQueue leaving;
   private final GateQueue surviving;
-  private final BitSet polling = new BitSet();
+  private final StoredWatch watch;
   private Standby plan = Standby.NEVER;
-
-  /** It moves to a later term only by the topology, which an old site must not take for a word. */
-  private LogVector stored = LogVector.NONE;
-
-  private LogVector wanted = LogVector.NONE;
-
-  /** It is asked after until it is safe, even if what waited for it has been dropped. */
-  private LogVector oldestWanted = LogVector.NONE;
-
-  private long oldestWantedAtMs;
 
   /** Since when every sweep has found an output that had waited for long. */
   private long farBehindSinceMs = Long.MAX_VALUE;
@@ -99,6 +86,7 @@ public final class StandbyGate {
     this.routes = routes;
     this.leaving = new GateQueue(held, this::isSafe);
     this.surviving = new GateQueue(held, this::survives);
+    this.watch = new StoredWatch(loop, store::shipping, this::oldestNeeds, this::release);
     routes.onChange(this::topologyChanged);
   }
 
@@ -120,7 +108,7 @@ public final class StandbyGate {
 
   /** Whether no promotion can take this back. */
   public boolean isSafe(LogVector needs) {
-    return stored.covers(needs);
+    return watch.stored().covers(needs);
   }
 
   /** Whether, besides, there is a standby to promote. */
@@ -130,7 +118,12 @@ public final class StandbyGate {
 
   /** Whether neither the standby nor the spare seems to take what this host waits for. */
   public boolean stalled() {
-    return !isSafe(oldestWanted) && loop.millis() - oldestWantedAtMs > STALLED_AFTER_MS;
+    return watch.lackingMs() > STALLED_AFTER_MS;
+  }
+
+  /** Whether a holder has lately taken some of what this host has waited for the longest. */
+  public boolean advancing() {
+    return watch.advancedWithin(ADVANCING_MS);
   }
 
   /**
@@ -246,11 +239,7 @@ public final class StandbyGate {
     LogVector needs = seen();
     firstTicket = tickets == 0 ? loop.random().nextLong() : firstTicket;
     long ticket = firstTicket + tickets++;
-    List<Integer> groups =
-        IntStream.range(0, needs.size())
-            .filter(it -> stored.position(it) < needs.position(it))
-            .boxed()
-            .toList();
+    List<Integer> groups = watch.stored().shortOf(needs).stream().boxed().toList();
     Check.that(!groups.isEmpty(), "a message would pass its receiver's inbox unchecked");
     if (held.exceeded()
         || !to.send(new EarlyMessage.Sent(ticket, groups, encoded.bytes().toBytes()))) {
@@ -288,8 +277,8 @@ public final class StandbyGate {
         && loop.millis() >= earlyAgainAtMs
         && plan.phase() == Standby.Phase.READY
         && plan.successor() == 0
-        && needs.term() == stored.term()
-        && needs.revision() <= stored.revision()
+        && needs.term() == watch.stored().term()
+        && needs.revision() <= watch.stored().revision()
         && !isLate();
   }
 
@@ -319,10 +308,7 @@ public final class StandbyGate {
 
   private void add(GateQueue queue, GateQueue.Held it) {
     queue.add(it);
-    if (!wanted.covers(it.needs()) || polling.isEmpty()) {
-      wanted = wanted.merge(it.needs());
-      poll();
-    }
+    watch.want(it.needs());
     if (!sweeping) {
       sweepLater();
     }
@@ -334,47 +320,13 @@ public final class StandbyGate {
         && store.shipping() instanceof Shipping shipping
         && latest.siteTerm() == shipping.siteTerm()) {
       plan = latest;
-      stored = stored.merge(latest.start());
+      watch.begin(latest.start());
       loop.execute(this::release);
     }
   }
 
-  private void poll() {
-    if (isSafe(wanted) || !(store.shipping() instanceof Shipping shipping)) {
-      return;
-    }
-    if (isSafe(oldestWanted)) {
-      oldestWanted = wanted;
-      oldestWantedAtMs = loop.millis();
-    }
-    // The store has met this term, so the directory has excused the earlier ones.
-    stored = stored.merge(LogVector.startOf(wanted.term()));
-    for (int group = 0; group < wanted.size(); group++) {
-      if (!polling.get(group) && stored.position(group) < wanted.position(group)) {
-        int asked = group;
-        LogVector known = stored;
-        polling.set(group);
-        shipping.progress(group, known, result -> heard(asked, known, result));
-      }
-    }
-  }
-
-  private void heard(int group, LogVector known, Result<ShippingProgress> result) {
-    if (result instanceof Result.Ok<ShippingProgress>(ShippingProgress it)
-        && it.stored().term() == stored.term()) {
-      stored = stored.merge(it.stored());
-    }
-    release();
-    Runnable again =
-        () -> {
-          polling.clear(group);
-          poll();
-        };
-    if (stored.position(group) == known.position(group)) {
-      loop.scheduleMs(POLL_AGAIN_MS, again);
-    } else {
-      again.run();
-    }
+  private LogVector oldestNeeds(LogVector latest) {
+    return surviving.oldestUnstored(watch.stored(), leaving.oldestUnstored(watch.stored(), latest));
   }
 
   private void release() {

@@ -6,6 +6,7 @@ import dev.tern.api.spi.Output;
 import dev.tern.core.Check;
 import dev.tern.core.Limits;
 import java.util.Arrays;
+import java.util.BitSet;
 
 /**
  * A vector clock over the logs of a region's store groups, under one term of its standby. A later
@@ -153,6 +154,22 @@ public final class LogVector {
       }
     }
     return true;
+  }
+
+  /** Whether it {@linkplain #covers covers} the other, revisions and histories apart. */
+  public boolean reaches(LogVector other) {
+    return term == other.term ? shortOf(other).isEmpty() : term > other.term;
+  }
+
+  /** The groups in which the other is further, if both are of one term. */
+  public BitSet shortOf(LogVector other) {
+    BitSet groups = new BitSet(0);
+    for (int group = 0; term == other.term && group < other.positions.length; group++) {
+      if (position(group) < other.positions[group]) {
+        groups.set(group);
+      }
+    }
+    return groups;
   }
 
   private boolean holds(int group, LogVector other) {

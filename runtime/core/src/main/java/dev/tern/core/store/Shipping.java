@@ -5,6 +5,9 @@ import java.util.function.Consumer;
 
 /** What a {@link Store} whose logs can be shipped to a standby adds, as one loop sees it. */
 public interface Shipping {
+  /** The group whose leader the other leaders tell what is stored, each time that grows. */
+  int GATHERER = 0;
+
   /**
    * How many promotions lie behind these disks. If the topology says more, they are an old site.
    */
@@ -27,6 +30,12 @@ public interface Shipping {
    * @param stored all that the asker knows to be stored, of any group
    */
   void progress(int group, LogVector stored, Consumer<Result<ShippingProgress>> done);
+
+  /**
+   * As {@link #progress}, but the answer is prompt only once the leader knows that every position
+   * of {@code needs} is stored.
+   */
+  void await(int group, LogVector stored, LogVector needs, Consumer<Result<ShippingProgress>> done);
 
   /** Has a group's leader ship at once, and pass the notice on to the standby. It may be lost. */
   void hurry(int group, StoredNotice notice);

@@ -96,7 +96,7 @@ public final class StoreNode {
     PlacementAgent steward =
         new PlacementAgent(
             loop, network, settings.withSeeds(identity.seeds()), holdings, shipping, platform);
-    var _ = standby.thenAcceptAsync(shipping::start, loop::execute);
+    var _ = standby.thenAcceptAsync(it -> shipping.start(it, steward.routes()), loop::execute);
     ReplicaService service =
         new ReplicaService(loop, settings.self().address(), holdings, platform.workers(), shipping);
     identity.describeWith(holdings::summary);
@@ -117,6 +117,7 @@ public final class StoreNode {
             case ToCaller reply -> steward.receive(reply);
             case Report report -> steward.plan(from, report);
             case Hosting hosting -> steward.note(hosting);
+            case StoreMessage.Stored word -> shipping.learn(word.vector());
             case Layout layout -> steward.follow(layout);
             case Offer offer -> steward.consider(from, offer);
             case DirectoryPlan plan -> steward.relay(plan);

@@ -14,6 +14,7 @@ import dev.tern.core.standby.StandbyRequest;
 import dev.tern.core.store.DiskRoom;
 import dev.tern.core.store.GroupClock;
 import dev.tern.core.store.LogVector;
+import dev.tern.core.store.Shipping;
 import dev.tern.core.store.StoredNotice;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -155,7 +156,22 @@ public final class SimGroupLog {
           }
         };
     Shipper shipper = new Shipper(store.process().newLoop(), group, plan, new View(link), delayed);
+    shipper.onStored(this::tellGatherer);
     leader = new Leader(plan, link, shipper);
+  }
+
+  private void tellGatherer(LogVector stored) {
+    if (!store.losesMessage()) {
+      store
+          .process()
+          .at(
+              world.nanos() + World.MS / 2,
+              () -> {
+                if (store.logs().get(Shipping.GATHERER).shipper() instanceof Shipper gatherer) {
+                  gatherer.learn(stored);
+                }
+              });
+    }
   }
 
   private void delay(Runnable sending) {

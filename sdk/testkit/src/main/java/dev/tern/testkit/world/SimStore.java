@@ -26,6 +26,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
@@ -378,6 +379,11 @@ public final class SimStore {
     return stale;
   }
 
+  /** Draws whether one between two of its nodes is lost. */
+  boolean losesMessage() {
+    return world.chance(links.mishaps().storeFails());
+  }
+
   /** Reads travel apart from writes, so that they do not queue behind a slow disk. */
   private final class Adapter implements Store, Shipping {
     private final SimStoreRequests writes;
@@ -573,11 +579,27 @@ public final class SimStore {
 
     @Override
     public void progress(int group, LogVector stored, Consumer<Result<ShippingProgress>> done) {
+      askShipper(
+          group, () -> "beyond " + stored, (it, answer) -> it.progress(stored, answer), done);
+    }
+
+    @Override
+    public void await(
+        int group, LogVector stored, LogVector needs, Consumer<Result<ShippingProgress>> done) {
+      askShipper(group, () -> "to " + needs, (it, answer) -> it.await(stored, needs, answer), done);
+    }
+
+    private void askShipper(
+        int group,
+        Supplier<String> what,
+        BiConsumer<Shipper, Consumer<ShippingProgress>> question,
+        Consumer<Result<ShippingProgress>> done) {
+      world.count("standby: a leader was asked what is stored");
       reads.poll(
-          () -> "progress of group " + group + " beyond " + stored,
+          () -> "progress of group " + group + " " + what.get(),
           answer -> {
             if (logs.get(group).shipper() instanceof Shipper shipper) {
-              shipper.progress(stored, it -> answer.accept(new Result.Ok<>(it)));
+              question.accept(shipper, it -> answer.accept(new Result.Ok<>(it)));
             } else {
               answer.accept(new Result.Failed<>("the leader ships nothing"));
             }

@@ -50,6 +50,15 @@ final class RaftShipping implements Shipping {
   }
 
   @Override
+  public void await(
+      int group, LogVector stored, LogVector needs, Consumer<Result<ShippingProgress>> done) {
+    byte[] both = needs.write(stored.write(new Output(64))).toBytes();
+    routes
+        .client(group)
+        .request(StoreMessage.Action.AWAIT_STORED, both, ShippingProgress::read, done);
+  }
+
+  @Override
   public void hurry(int group, StoredNotice notice) {
     Output body = new Output(64);
     notice.write(body);

@@ -126,6 +126,11 @@ public final class PlacementAgent {
     round = loop.scheduleMs(0, this::round);
   }
 
+  /** This loop's way to the region's groups. */
+  public ShardRoutes routes() {
+    return routes;
+  }
+
   public CompletableFuture<Void> drain() {
     draining = true;
     return drained;

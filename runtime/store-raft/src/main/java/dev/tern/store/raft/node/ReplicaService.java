@@ -123,9 +123,16 @@ public final class ReplicaService {
         Function<byte[], ReplicaReply> done = none -> check(machine, term, request);
         group.replica().barrier(replying(group, id, done, respond));
       }
-      case SHIPPING_PROGRESS ->
-          shipping.progress(
-              request.group(), id, LogVector.read(new Input(request.body())), respond);
+      case SHIPPING_PROGRESS -> {
+        LogVector known = LogVector.read(new Input(request.body()));
+        shipping.ask(request.group(), id, (it, answer) -> it.progress(known, answer), respond);
+      }
+      case AWAIT_STORED -> {
+        Input body = new Input(request.body());
+        LogVector known = LogVector.read(body);
+        LogVector needs = LogVector.read(body);
+        shipping.ask(request.group(), id, (it, answer) -> it.await(known, needs, answer), respond);
+      }
       case HURRY_SHIPPING -> {
         shipping.hurry(request.group(), StoredNotice.read(new Input(request.body())));
         respond.accept(new ReplicaReply(id, Verdict.DONE, new byte[0]));

@@ -4,8 +4,10 @@ import dev.tern.api.spi.Output;
 import dev.tern.core.directory.Standby;
 import dev.tern.core.port.Loop;
 import dev.tern.core.store.LogVector;
+import dev.tern.core.store.Shipping;
 import dev.tern.core.store.ShippingProgress;
 import dev.tern.core.store.StoredNotice;
+import dev.tern.store.raft.adapter.ShardRoutes;
 import dev.tern.store.raft.group.CommittedLog;
 import dev.tern.store.raft.group.Replica;
 import dev.tern.store.raft.group.ReplicaResult;
@@ -15,6 +17,7 @@ import dev.tern.store.raft.standby.LedGroup;
 import dev.tern.store.raft.standby.StandbyAgent;
 import dev.tern.store.raft.wire.ReplicaReply;
 import dev.tern.store.raft.wire.ReplicaReply.Verdict;
+import dev.tern.store.raft.wire.StoreMessage;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -52,8 +55,11 @@ public final class ShippingService {
   }
 
   /** Until this is called, nothing is shipped. */
-  public void start(StandbyAgent shipping) {
+  public void start(StandbyAgent shipping, ShardRoutes routes) {
     agent = shipping;
+    shipping.onStored(
+        it ->
+            loop.execute(() -> routes.client(Shipping.GATHERER).tell(new StoreMessage.Stored(it))));
     Runnable wake =
         () -> {
           if (!running) {
@@ -72,6 +78,13 @@ public final class ShippingService {
   void grew() {
     if (agent != null) {
       agent.grew();
+    }
+  }
+
+  /** Takes what another group's leader has told the gatherer. */
+  public void learn(LogVector stored) {
+    if (agent != null) {
+      agent.learn(stored);
     }
   }
 
@@ -96,7 +109,7 @@ public final class ShippingService {
     }
   }
 
-  void progress(int group, long id, LogVector known, Consumer<ReplicaReply> respond) {
+  void ask(int group, long id, StandbyAgent.Question question, Consumer<ReplicaReply> respond) {
     if (agent == null
         || !(holdings.get(group) instanceof LocalReplica local && local.replica().leads())) {
       respond.accept(ReplicaReply.refusal(id, Verdict.ELSEWHERE, "this replica does not lead"));
@@ -110,7 +123,7 @@ public final class ShippingService {
       answer.accept(null);
       return;
     }
-    agent.progress(group, known, it -> loop.execute(() -> confirm(replica, it, answer)));
+    agent.ask(group, question, it -> loop.execute(() -> confirm(replica, it, answer)));
   }
 
   /** The standby is ahead of a leader that has been deposed too, and that must stop no region. */

@@ -15,6 +15,7 @@ import dev.tern.core.standby.StandbyReply;
 import dev.tern.core.standby.StandbyRequest;
 import dev.tern.core.standby.StoredNotices;
 import dev.tern.core.store.LogVector;
+import dev.tern.core.store.Shipping;
 import dev.tern.core.store.ShippingProgress;
 import dev.tern.core.store.StoredNotice;
 import dev.tern.store.raft.machine.StandbyEntries;
@@ -42,9 +43,15 @@ public final class StandbyAgent implements AutoCloseable {
   private static final long ROUND_MS = 1000;
 
   /**
-   * The least time between two spans. Each costs a sync on three disks, and a turn of every host.
+   * One span leaves in each such stretch of the wall clock. Each costs a sync on three disks, and a
+   * turn of every host. An output waits for the last of all groups, so they ship in step.
    */
   private static final long SPAN_GAP_MS = 40;
+
+  /** {@link Shipper#progress} or {@link Shipper#await}. */
+  public interface Question {
+    void put(Shipper to, Consumer<ShippingProgress> answer);
+  }
 
   private record Shipment(LedGroup group, long revision, LeadersLog log, Shipper shipper) {
     void close() {
@@ -68,6 +75,7 @@ public final class StandbyAgent implements AutoCloseable {
   private volatile Standby plan = Standby.NEVER;
   private volatile Map<Integer, ShippingProgress> progress = Map.of();
   private volatile Runnable onPlan = () -> {};
+  private volatile Consumer<LogVector> onStored = _ -> {};
 
   /** Takes over the STANDBY protocol of the loop, which is that of {@link #ENDPOINT}. */
   public StandbyAgent(Loop loop, Network network, GuestDesk desk) {
@@ -143,21 +151,34 @@ public final class StandbyAgent implements AutoCloseable {
       loop.scheduleMs(
           Math.max(0, nextSpanAtMs - loop.millis()),
           () -> {
-            nextSpanAtMs = loop.millis() + SPAN_GAP_MS;
+            nextSpanAtMs = loop.millis() + SPAN_GAP_MS - Math.floorMod(loop.wallMs(), SPAN_GAP_MS);
             gathering.set(false);
             shipments.values().forEach(it -> it.shipper().grew());
           });
     }
   }
 
-  /**
-   * As {@link Shipper#progress}. The answer is null if the group is not being shipped from here.
-   */
-  public void progress(int group, LogVector known, Consumer<@Nullable ShippingProgress> answer) {
+  /** Sets the way to the gatherer's {@link #learn}. */
+  public void onStored(Consumer<LogVector> listener) {
+    onStored = listener;
+  }
+
+  /** As {@link Shipper#learn}, if the gatherer's group is being shipped from here. */
+  public void learn(LogVector stored) {
+    loop.execute(
+        () -> {
+          if (shipments.get(Shipping.GATHERER) instanceof Shipment it) {
+            it.shipper().learn(stored);
+          }
+        });
+  }
+
+  /** The answer is null if the group is not being shipped from here. */
+  public void ask(int group, Question question, Consumer<@Nullable ShippingProgress> answer) {
     loop.execute(
         () -> {
           if (shipments.get(group) instanceof Shipment it) {
-            it.shipper().progress(known, answer);
+            question.put(it.shipper(), answer);
           } else {
             answer.accept(null);
           }
@@ -228,6 +249,7 @@ public final class StandbyAgent implements AutoCloseable {
         HolderLink link = holders.link(() -> topology, region);
         LeadersLog log = new LeadersLog(loop, group, link, reader);
         Shipper shipper = new Shipper(loop, group.group(), plan, log, link);
+        shipper.onStored(stored -> onStored.accept(stored));
         shipments.put(group.group(), new Shipment(group, plan.revision(), log, shipper));
       }
     }
