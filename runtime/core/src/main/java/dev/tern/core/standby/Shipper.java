@@ -105,7 +105,7 @@ public final class Shipper {
             loop, log, hold, null, this::keep, it -> counts(it, Role.SPARE), this::advanced);
     this.endAtStart = log.end();
     this.lag = new LagGauge(loop);
-    this.notices = new StoredNotices(loop, this::pump);
+    this.notices = new StoredNotices(loop, this::hurryOn);
     loop.execute(this::tick);
   }
 
@@ -316,6 +316,15 @@ public final class Shipper {
     outrun = isOutrun();
     if (succession != null) {
       succession.pump(outrun && (sealed || standby.outOfLog()));
+    }
+  }
+
+  /** No span leaves before its turn for notices whose entries are on their way. */
+  private void hurryOn() {
+    if (notices.anyBeyond(standby.sentThrough())) {
+      pump();
+    } else if (!closed && !diverged) {
+      passOnNotices();
     }
   }
 

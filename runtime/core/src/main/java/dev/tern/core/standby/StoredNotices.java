@@ -24,23 +24,28 @@ public final class StoredNotices {
   private boolean scheduled;
   private long nextAtMs = Long.MIN_VALUE;
 
-  /** {@code ship} sends what the log has, and then takes the notices for that. */
+  /** {@code ship} sends what the notices wait for, and then takes them. */
   StoredNotices(Loop loop, Runnable ship) {
     this.loop = loop;
     this.ship = ship;
   }
 
-  /** For the standby, once it has logged a request that followed the notices' entries. */
-  public static void give(
-      List<StoredNotice> notices, int group, StandbyHeader header, Network network) {
-    for (StoredNotice it : notices) {
-      if (header.role() == StandbyHeader.Role.STANDBY
-          && !header.sealed()
-          && header.term() == it.term()
-          && header.through().position() >= it.position()) {
-        network.peer(it.host()).send(new EarlyMessage.Stored(it.ticket(), group));
-      }
+  /** For the standby. Returns whether one of its answers has shown that the notice is due. */
+  public static boolean give(
+      StoredNotice notice, int group, StandbyHeader header, Network network) {
+    boolean due =
+        header.role() == StandbyHeader.Role.STANDBY
+            && !header.sealed()
+            && header.term() == notice.term()
+            && header.through().position() >= notice.position();
+    if (due) {
+      network.peer(notice.host()).send(new EarlyMessage.Stored(notice.ticket(), group));
     }
+    return due;
+  }
+
+  boolean anyBeyond(long position) {
+    return waiting.stream().anyMatch(it -> it.notice().position() > position);
   }
 
   void add(StoredNotice notice) {

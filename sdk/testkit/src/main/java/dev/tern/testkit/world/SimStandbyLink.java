@@ -103,7 +103,8 @@ public final class SimStandbyLink implements StandbyLink {
               .process()
               .at(
                   world.nanos() + guest.host.writeNanos(),
-                  () -> StoredNotices.give(notices, group, header, guest.network));
+                  () ->
+                      notices.forEach(it -> StoredNotices.give(it, group, header, guest.network)));
           return header;
         },
         _ -> {});

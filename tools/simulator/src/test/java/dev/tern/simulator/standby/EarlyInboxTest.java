@@ -125,7 +125,7 @@ class EarlyInboxTest {
     SimNetwork internet = new SimNetwork(world, new SimLinks(world));
     internet.bind(process, HOST).listen(Protocol.EARLY, inbox);
     Network standby = internet.bind(process, HOST.withEndpoint(1));
-    List<StoredNotice> notices = List.of(new StoredNotice(3, 10, HOST, TICKET));
+    StoredNotice notice = new StoredNotice(3, 10, HOST, TICKET);
     send(0);
 
     for (StandbyHeader unfit :
@@ -134,12 +134,12 @@ class EarlyInboxTest {
             header(Role.STANDBY, true, 3, 10),
             header(Role.STANDBY, false, 2, 10),
             header(Role.SPARE, false, 3, 10))) {
-      StoredNotices.give(notices, 0, unfit, standby);
+      StoredNotices.give(notice, 0, unfit, standby);
     }
     world.runForMs(100);
     assertThat(deliveredFrom).isEmpty();
 
-    StoredNotices.give(notices, 0, header(Role.STANDBY, false, 3, 10), standby);
+    StoredNotices.give(notice, 0, header(Role.STANDBY, false, 3, 10), standby);
     world.runForMs(100);
     assertThat(deliveredFrom).containsExactly(SENDER);
   }

@@ -48,6 +48,11 @@ public final class StandbyEntries {
     return new ShippedEntry(index, needs(kind, entry), bytes.array());
   }
 
+  /** Whether an entry is a {@link StandbyRequest}, and no step of a fill. */
+  public static boolean isRequest(byte[] entry) {
+    return entry.length > 0 && entry[0] == Kind.STANDBY.ordinal();
+  }
+
   /** Whether a valid entry is one that a guest refuses while a disk is short of room. */
   public static boolean canWaitForRoom(Input entry) {
     return entry.readEnum(RegionRules.KINDS) == Kind.FILL

@@ -13,12 +13,12 @@ import dev.tern.core.standby.Shipper;
 import dev.tern.core.standby.StandbyHeader;
 import dev.tern.core.standby.StandbyReply;
 import dev.tern.core.standby.StandbyRequest;
-import dev.tern.core.standby.StoredNotices;
 import dev.tern.core.store.LogVector;
 import dev.tern.core.store.Shipping;
 import dev.tern.core.store.ShippingProgress;
 import dev.tern.core.store.StoredNotice;
 import dev.tern.store.raft.machine.StandbyEntries;
+import dev.tern.store.raft.wire.GuestId;
 import dev.tern.store.raft.wire.ReplicaReply;
 import java.util.HashMap;
 import java.util.List;
@@ -60,6 +60,8 @@ public final class StandbyAgent implements AutoCloseable {
     }
   }
 
+  private record GuestGroup(GuestId guest, int group) {}
+
   private final Loop loop;
   private final Network network;
   private final GuestDesk desk;
@@ -67,6 +69,7 @@ public final class StandbyAgent implements AutoCloseable {
   private final Executor reader;
   private final Map<Integer, Shipment> shipments = new TreeMap<>();
   private final Map<Integer, Long> keepFrom = new ConcurrentHashMap<>();
+  private final Map<GuestGroup, ArrivedNotices> notices = new HashMap<>();
   private final AtomicBoolean gathering = new AtomicBoolean();
   private List<LedGroup> led = List.of();
   private volatile Topology topology = Topology.EMPTY;
@@ -258,6 +261,7 @@ public final class StandbyAgent implements AutoCloseable {
 
   private void round() {
     loop.scheduleMs(ROUND_MS, this::round);
+    notices.values().removeIf(it -> loop.millis() - it.usedAtMs() > PATIENCE_MS);
     Map<Integer, ShippingProgress> latest = new TreeMap<>();
     for (LedGroup group : led) {
       if (shipments.get(group.group()) instanceof Shipment it) {
@@ -272,33 +276,32 @@ public final class StandbyAgent implements AutoCloseable {
     progress = latest;
   }
 
-  /** Only an entry of its own log shows how far a standby is for good. */
-  private void give(HolderMessage.Notices asked) {
-    Output entry = new Output();
-    StandbyEntries.write(new StandbyRequest.Ask(), entry);
+  private ArrivedNotices noticesOf(GuestId guest, int group) {
+    return notices.computeIfAbsent(
+        new GuestGroup(guest, group), _ -> new ArrivedNotices(group, network));
+  }
+
+  private void log(Peer from, HolderMessage.Arrived it) {
     desk.log(
-        asked.guest(),
-        asked.group(),
-        0,
-        entry.toBytes(),
-        (reply, _, _) -> {
-          if (reply.verdict() == ReplicaReply.Verdict.DONE) {
-            StandbyHeader header = StandbyReply.read(new Input(reply.body())).header();
-            loop.execute(() -> StoredNotices.give(asked.notices(), asked.group(), header, network));
-          }
-        });
+        it.guest(),
+        it.group(),
+        it.id(),
+        it.entry(),
+        (reply, others, room) ->
+            loop.execute(
+                () -> {
+                  from.send(new HolderMessage.Logged(reply, others, room));
+                  if (reply.verdict() == ReplicaReply.Verdict.DONE
+                      && StandbyEntries.isRequest(it.entry())) {
+                    StandbyHeader header = StandbyHeader.read(new Input(reply.body()));
+                    noticesOf(it.guest(), it.group()).answered(header, loop.millis());
+                  }
+                }));
   }
 
   private void receive(Peer from, Input message) {
     switch (HolderMessage.read(message)) {
-      case HolderMessage.Arrived it ->
-          desk.log(
-              it.guest(),
-              it.group(),
-              it.id(),
-              it.entry(),
-              (reply, others, room) ->
-                  loop.execute(() -> from.send(new HolderMessage.Logged(reply, others, room))));
+      case HolderMessage.Arrived it -> log(from, it);
       case HolderMessage.AskObjection it -> {
         byte[] objection = new Output().writeString(desk.objectionToHosting()).toBytes();
         ReplicaReply reply = new ReplicaReply(it.id(), ReplicaReply.Verdict.DONE, objection);
@@ -310,7 +313,8 @@ public final class StandbyAgent implements AutoCloseable {
               holder, it.request().asSent(), reply -> from.send(new HolderMessage.Logged(reply)));
         }
       }
-      case HolderMessage.Notices it -> give(it);
+      case HolderMessage.Notices it ->
+          noticesOf(it.guest(), it.group()).add(it.notices(), loop.millis());
       case HolderMessage.Logged it -> holders.receive(it);
       case HolderMessage.KeepLog it -> keepFrom.put(it.group(), it.fromIndex());
       case HolderMessage.ToLog _ -> {} // It is read as Arrived.
