@@ -83,6 +83,17 @@ public record CommitMarkMessage(
         : this;
   }
 
+  /** So it is until the sender has had an answer. */
+  public boolean showsNoMark() {
+    return sender.committed().equals(CommitMark.NONE);
+  }
+
+  /** The same answer, with no mark of the sender's and no question. */
+  public CommitMarkMessage bare() {
+    CommitStamp epoch = new CommitStamp(sender.epoch(), CommitMark.NONE);
+    return new CommitMarkMessage(shard, epoch, receiver, 0, answers, trusted, false, round, owedPushes);
+  }
+
   public static CommitMarkMessage read(Input in) {
     int shard = in.readVarInt();
     if (shard >= Limits.SHARDS) {

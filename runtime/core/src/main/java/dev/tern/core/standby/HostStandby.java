@@ -38,6 +38,7 @@ public final class HostStandby {
   private final Store store;
   private final StandbyGate gate;
   private final RegionLease lease;
+  private final SiteCheck site;
   private final IntSet markedShared = new IntArraySet();
   private final IntSet markedWhole = new IntArraySet();
 
@@ -52,6 +53,7 @@ public final class HostStandby {
     this.store = store;
     this.gate = new StandbyGate(loop, store, cluster, held);
     this.lease = new RegionLease(loop, store, gate);
+    this.site = new SiteCheck(store, directory, cluster);
     cluster.onChange(lease::wake);
     boolean anyMarked =
         catalog.types().stream()
@@ -74,6 +76,10 @@ public final class HostStandby {
 
   public RegionLease lease() {
     return lease;
+  }
+
+  public SiteCheck site() {
+    return site;
   }
 
   /** Whether it is a multi-instance actor whose order no copy may be told before it survives. */

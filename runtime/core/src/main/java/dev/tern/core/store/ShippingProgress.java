@@ -13,6 +13,8 @@ import java.util.TreeMap;
  * @param lagMs how long an entry waits at present until either of them holds it
  * @param standbyLagMs the same of the standby alone, or how long that has been silent
  * @param revision that of the plan by which it ships
+ * @param holderAgrees whether a holder has shown this leader an end of its own log, and none has
+ *     shown anything else
  * @param rooms what each holder last said of its disks, by its region
  * @param takingRun whether the standby advances within a pruned run, of which nothing is stored yet
  */
@@ -22,6 +24,7 @@ public record ShippingProgress(
     long lagMs,
     long standbyLagMs,
     long revision,
+    boolean holderAgrees,
     boolean spareAnswers,
     Successor successor,
     Map<Integer, DiskRoom> rooms,
@@ -63,6 +66,7 @@ public record ShippingProgress(
         in.readVarLong(),
         in.readVarLong(),
         in.readBoolean(),
+        in.readBoolean(),
         in.readEnum(Successor.values()),
         readRooms(in),
         in.readBoolean());
@@ -78,7 +82,8 @@ public record ShippingProgress(
 
   public void write(Output out) {
     stored.write(out.writeByte(state.ordinal())).writeVarLong(lagMs).writeVarLong(standbyLagMs);
-    out.writeVarLong(revision).writeBoolean(spareAnswers).writeByte(successor.ordinal());
+    out.writeVarLong(revision).writeBoolean(holderAgrees);
+    out.writeBoolean(spareAnswers).writeByte(successor.ordinal());
     out.writeVarLong(rooms.size());
     rooms.forEach((holder, room) -> out.writeVarLong(holder).writeByte(room.ordinal()));
     out.writeBoolean(takingRun);

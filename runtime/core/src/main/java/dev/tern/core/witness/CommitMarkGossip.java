@@ -349,7 +349,7 @@ public final class CommitMarkGossip implements MarkExchange {
     return send(region, note, false);
   }
 
-  /** The same, {@code atOnce} if the standby is known to have the sender's mark. */
+  /** The same, {@code atOnce} if it bears no mark that the standby may lack. */
   boolean send(int region, CommitMarkMessage note, boolean atOnce) {
     if (!(cluster.owner(region, note.shard()) instanceof Peer host)) {
       return false;

@@ -4,6 +4,7 @@ import dev.tern.core.link.CommitMark;
 import dev.tern.core.link.CommitMarkMessage;
 import dev.tern.core.link.CommitStamp;
 import dev.tern.core.shard.Shard;
+import dev.tern.core.standby.HostStandby;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -59,11 +60,23 @@ final class RemoteNotes {
     }
   }
 
+  /**
+   * A shard that restarts confirms nothing until it has this answer, so a gate that is shut here
+   * must not keep it. With no mark and no question it rests on no commit.
+   */
+  void answerPastGate(int region, CommitMarkMessage answer) {
+    HostStandby standby = shard.host().standby();
+    if (standby.gate().mayDrop()) {
+      CommitMarkMessage bare = answer.bare();
+      standby.site().ifCurrent(() -> exchange.send(region, bare, true));
+    }
+  }
+
   CommitMarkMessage write(
       RemoteWitness witness, long question, @Nullable CommitMarkMessage asked, boolean onDisk) {
     CommitMark own =
         witness.answered && !contradicted.getAsBoolean() ? history.committed() : CommitMark.NONE;
-    boolean opens = asked != null && asked.sender().committed().equals(CommitMark.NONE);
+    boolean opens = asked != null && asked.showsNoMark();
     return new CommitMarkMessage(
         shard.number(),
         new CommitStamp(shard.epoch(), own),

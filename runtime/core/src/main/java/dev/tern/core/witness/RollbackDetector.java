@@ -466,6 +466,9 @@ final class RollbackDetector implements ShardWitnesses {
     }
     boolean asksBack = !witness.answered && note.answers() == 0;
     CommitMarkMessage answer = notes.write(witness, asksBack ? run : 0, note, false);
+    if (note.question() != 0 && note.showsNoMark() && !contradicted) {
+      notes.answerPastGate(region, answer);
+    }
     if (settled && !note.onDisk()) {
       attendLater(); // Its own region's witnesses are asked in its turn, with other shards'.
     } else {
