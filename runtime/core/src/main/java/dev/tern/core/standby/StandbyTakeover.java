@@ -6,17 +6,36 @@ import dev.tern.core.standby.StandbyHeader.Role;
 import dev.tern.core.store.LogVector;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One attempt to make a standby's groups the region's store, at the furthest consistent cut. It may
  * be cut short anywhere and made again, even beside another, and always finds the same cut.
  */
 public final class StandbyTakeover {
+  /** A page of the spare's tail that has been asked for. */
+  private static final class Page {
+    private @Nullable LogSpan span;
+    private Consumer<LogSpan> taker = it -> span = it;
+
+    void arrived(LogSpan it) {
+      taker.accept(it);
+    }
+
+    void then(Consumer<LogSpan> next) {
+      if (span instanceof LogSpan it) {
+        next.accept(it);
+      } else {
+        taker = next;
+      }
+    }
+  }
+
   private final Standby plan;
   private final StandbyLink link;
   private final Consumer<Result<LogVector>> done;
   private LogVector ends;
-  private boolean failed;
+  private boolean ended;
 
   /** {@code done} is told once how much was held of each group, or why this attempt failed. */
   public StandbyTakeover(Standby plan, StandbyLink link, Consumer<Result<LogVector>> done) {
@@ -118,26 +137,53 @@ public final class StandbyTakeover {
   }
 
   private void addTail(int group, StandbyHeader standby, LogPoint spareEnd, Runnable next) {
-    long end = standby.through().position();
-    if (!goesOnFrom(spareEnd, standby.through())) {
-
-      ends = ends.raised(group, end, standby.through().history());
+    if (goesOnFrom(spareEnd, standby.through())) {
+      addPages(
+          group,
+          standby.through().position(),
+          readPage(group, standby.through().position()),
+          spareEnd,
+          next);
+    } else {
+      ends = ends.raised(group, standby.through().position(), standby.through().history());
       next.run();
-      return;
     }
-    Consumer<StandbyReply> added =
-        reply -> {
-          if (reply.header().through().position() > end) {
-            addTail(group, reply.header(), spareEnd, next);
-          } else {
-            failForGap(group);
-          }
-        };
+  }
+
+  /** Each page is read while the one before is added. */
+  private void addPages(int group, long end, Page page, LogPoint spareEnd, Runnable next) {
+    page.then(
+        span -> {
+          long pageEnd = span.through().position();
+          Page following =
+              pageEnd > end && pageEnd < spareEnd.position() ? readPage(group, pageEnd) : null;
+          ask(
+              plan.region(),
+              group,
+              new StandbyRequest.AddTail(span),
+              reply -> {
+                LogPoint held = reply.header().through();
+                if (held.position() <= end) {
+                  failForGap(group);
+                } else if (following != null
+                    && held.position() == pageEnd
+                    && goesOnFrom(spareEnd, held)) {
+                  addPages(group, pageEnd, following, spareEnd, next);
+                } else {
+                  addTail(group, reply.header(), spareEnd, next);
+                }
+              });
+        });
+  }
+
+  private Page readPage(int group, long after) {
+    Page page = new Page();
     ask(
         plan.spare(),
         group,
-        new StandbyRequest.ReadTail(end),
-        page -> ask(plan.region(), group, new StandbyRequest.AddTail(page.tail()), added));
+        new StandbyRequest.ReadTail(after),
+        reply -> page.arrived(reply.tail()));
+    return page;
   }
 
   private void takeOver(int group, Runnable next) {
@@ -179,7 +225,7 @@ public final class StandbyTakeover {
           if (result instanceof Result.Failed<StandbyReply>(String reason, boolean forGood)) {
             String who = holder == plan.region() ? "standby" : "spare";
             fail("the " + who + " does not answer: " + reason, forGood);
-          } else if (!failed && result instanceof Result.Ok<StandbyReply>(StandbyReply reply)) {
+          } else if (!ended && result instanceof Result.Ok<StandbyReply>(StandbyReply reply)) {
             then.accept(reply);
           }
         });
@@ -190,12 +236,13 @@ public final class StandbyTakeover {
   }
 
   private void succeed() {
+    ended = true;
     done.accept(new Result.Ok<>(ends));
   }
 
   private void fail(String reason, boolean forGood) {
-    if (!failed) {
-      failed = true;
+    if (!ended) {
+      ended = true;
       done.accept(new Result.Failed<>(reason, forGood));
     }
   }
