@@ -9,6 +9,7 @@ import dev.tern.server.config.BadConfig;
 import dev.tern.server.config.NodeConfig;
 import dev.tern.server.config.SecurityConfig;
 import dev.tern.server.security.SubjectPrefixFile;
+import dev.tern.server.sight.GuestRoom;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -206,7 +207,7 @@ final class DataFolder implements AutoCloseable {
   }
 
   static Path guestsIn(Path folder) {
-    return folder.resolve("guests");
+    return GuestRoom.folderIn(folder);
   }
 
   static Path storeIn(Path folder) {

@@ -216,6 +216,10 @@ public final class Host implements ShardHost {
     return context.standby().gate();
   }
 
+  public HostStandby standby() {
+    return context.standby();
+  }
+
   public HostStats stats() {
     return context.stats();
   }

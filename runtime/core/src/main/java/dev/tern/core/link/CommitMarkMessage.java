@@ -91,7 +91,8 @@ public record CommitMarkMessage(
   /** The same answer, with no mark of the sender's and no question. */
   public CommitMarkMessage bare() {
     CommitStamp epoch = new CommitStamp(sender.epoch(), CommitMark.NONE);
-    return new CommitMarkMessage(shard, epoch, receiver, 0, answers, trusted, false, round, owedPushes);
+    return new CommitMarkMessage(
+        shard, epoch, receiver, 0, answers, trusted, false, round, owedPushes);
   }
 
   public static CommitMarkMessage read(Input in) {

@@ -13,10 +13,11 @@ import java.util.stream.Stream;
 /**
  * Which regions a region would have as its standby and its spare: those that it has, while they
  * will do, and otherwise the nearest. For a standby, a region counts as further for each other copy
- * that it holds, so that standbys spread over the regions that are near.
+ * that it holds, so that standbys spread over the regions that are near. Where disks are filling,
+ * the share of a region's room that its copies would take counts for more than any distance.
  *
  * @param own the region that chooses
- * @param standbyRoom unless it is ample, fewer copies count for more than any distance
+ * @param sizes by region. Until all are known, copies are counted and not weighed.
  */
 record HolderChoice(
     Topology topology,
@@ -24,7 +25,8 @@ record HolderChoice(
     Standby plan,
     List<MembershipStatus.Link> links,
     Map<Integer, Long> roundTripMs,
-    DiskRoom standbyRoom) {
+    DiskRoom standbyRoom,
+    Map<Integer, RegionSize> sizes) {
   /** A standby that is replaced must be filled anew, so a short cut should not cost that. */
   private static final long KEPT_THROUGH_MS = 10_000;
 
@@ -38,6 +40,15 @@ record HolderChoice(
   private static final long SHARING_MS = 40;
 
   private static final long CROWDING_MS = 10_000;
+
+  /** Copies that take up to this share of a region's room can still double. */
+  private static final double ROOMY_SHARE = 0.5;
+
+  /** No copy joins another beyond this share, and one that is there looks for more room. */
+  private static final double CROWDED_SHARE = 0.75;
+
+  /** Logs swing by gigabytes, and each move is another fill. */
+  private static final double LEAST_SHARE_GAINED = 0.2;
 
   /** No healthy link is silent for so long. */
   private static final long SUSPECT_MS = 800;
@@ -97,23 +108,55 @@ record HolderChoice(
             < presentMs + sharingMs(plan.region());
   }
 
-  /** Whether the standby shares disks that are filling, while another region holds no copy. */
+  /** Whether the standby's disks are filling, while another region has clearly more room for it. */
   boolean anotherIsRoomier() {
-    boolean filling = plan.successor() != 0 && plan.successor() != plan.region();
-    return standbyRoom == DiskRoom.TIGHT
-        && otherCopiesAt(plan.region()) > 0
-        && mayTakeCopy(filling ? plan.successor() : bestBut(plan.region()));
+    int present = plan.region();
+    boolean filling = plan.successor() != 0 && plan.successor() != present;
+    int other = filling ? plan.successor() : bestBut(present);
+    if (!mayTakeCopy(other)) {
+      return false;
+    }
+    return knowsSizes()
+        ? isCrowded() && shareAt(present) - shareAt(other) > (filling ? 0 : LEAST_SHARE_GAINED)
+        : standbyRoom == DiskRoom.TIGHT && otherCopiesAt(present) > 0;
+  }
+
+  /** A copy that does not fit would only stop those that are there. */
+  boolean mayTakeCopy(int id) {
+    if (id == 0) {
+      return false;
+    }
+    boolean holdsNone =
+        othersPlans().noneMatch(it -> it.site() == id || it.region() == id || it.successor() == id);
+    // Where one holder's disks are filling, others are likely to be.
+    return knowsSizes()
+        ? shareAt(id) <= (holdsNone ? 1 : CROWDED_SHARE)
+        : holdsNone || standbyRoom == DiskRoom.AMPLE;
   }
 
   /**
-   * Where one holder's disks are filling, others are likely to be. A second copy would then only
-   * stop the first.
+   * Whether the standby's disks are filling, or would with all the copies that they are to hold.
    */
-  boolean mayTakeCopy(int id) {
-    return id != 0
-        && (standbyRoom == DiskRoom.AMPLE
-            || othersPlans()
-                .noneMatch(it -> it.site() == id || it.region() == id || it.successor() == id));
+  boolean isCrowded() {
+    return standbyRoom != DiskRoom.AMPLE
+        || (knowsSizes() && plan.region() != 0 && shareAt(plan.region()) > CROWDED_SHARE);
+  }
+
+  private boolean knowsSizes() {
+    return topology.regions().stream()
+        .allMatch(it -> it.standing().gone() || sizes.containsKey(it.id()));
+  }
+
+  /** The share of a region's room that this region's copy and the others' there would take. */
+  private double shareAt(int holder) {
+    long bytes =
+        sizeOf(own).copyBytes()
+            + othersAt(holder).mapToLong(it -> sizeOf(it.id()).copyBytes()).sum();
+    return (double) bytes / Math.max(1, sizeOf(holder).roomBytes());
+  }
+
+  private RegionSize sizeOf(int region) {
+    return sizes.getOrDefault(region, new RegionSize(0, 0));
   }
 
   /** Unlike one that is away, such a standby is not likely to go on by itself. */
@@ -122,17 +165,29 @@ record HolderChoice(
   }
 
   private long sharingMs(int holder) {
-    return (standbyRoom == DiskRoom.AMPLE ? SHARING_MS : CROWDING_MS) * otherCopiesAt(holder);
+    if (!knowsSizes()) {
+      return (isCrowded() ? CROWDING_MS : SHARING_MS) * otherCopiesAt(holder);
+    }
+    double share = Math.min(shareAt(holder), Integer.MAX_VALUE);
+    return SHARING_MS * otherCopiesAt(holder)
+        + (isCrowded() || share > ROOMY_SHARE ? (long) (CROWDING_MS * share) : 0);
   }
 
   private long otherCopiesAt(int holder) {
-    return othersPlans().filter(it -> it.site() == holder || comingStandby(it) == holder).count();
+    return othersAt(holder).count();
+  }
+
+  private Stream<Topology.Region> othersAt(int holder) {
+    return others()
+        .filter(it -> it.standby().site() == holder || comingStandby(it.standby()) == holder);
   }
 
   private Stream<Standby> othersPlans() {
-    return topology.regions().stream()
-        .filter(it -> it.id() != own && !it.standing().gone())
-        .map(Topology.Region::standby);
+    return others().map(Topology.Region::standby);
+  }
+
+  private Stream<Topology.Region> others() {
+    return topology.regions().stream().filter(it -> it.id() != own && !it.standing().gone());
   }
 
   private static int comingStandby(Standby of) {

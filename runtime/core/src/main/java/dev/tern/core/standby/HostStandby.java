@@ -15,6 +15,7 @@ import dev.tern.core.schema.Catalog;
 import dev.tern.core.store.Store;
 import it.unimi.dsi.fastutil.ints.IntArraySet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** One host's dealings with its region's standby, and which of its actors must survive there. */
@@ -39,6 +40,7 @@ public final class HostStandby {
   private final StandbyGate gate;
   private final RegionLease lease;
   private final SiteCheck site;
+  private final StandbyKeeper keeper;
   private final IntSet markedShared = new IntArraySet();
   private final IntSet markedWhole = new IntArraySet();
 
@@ -59,7 +61,8 @@ public final class HostStandby {
         catalog.types().stream()
             .flatMap(it -> it.methods().stream())
             .anyMatch(ActorMethod::survivesRegion);
-    cluster.onChange(new StandbyKeeper(loop, store, directory, cluster, gate, anyMarked)::wake);
+    this.keeper = new StandbyKeeper(loop, store, directory, cluster, gate, anyMarked);
+    cluster.onChange(keeper::wake);
     for (ActorType<?> type : catalog.types()) {
       if (type.survivesRegionAsAWhole()) {
         markedWhole.add(type.id());
@@ -76,6 +79,11 @@ public final class HostStandby {
 
   public RegionLease lease() {
     return lease;
+  }
+
+  /** Takes the latest measure of the regions by their ids, for the placing of the standby. */
+  public void noteSizes(Map<Integer, RegionSize> sizes) {
+    keeper.noteSizes(sizes);
   }
 
   public SiteCheck site() {

@@ -182,7 +182,10 @@ public final class Shipper {
         lagMs,
         standby.lagMs(),
         plan.revision(),
-        (standby.known() || (plan.hasSpare() && spare.known())) && !diverged && !sealed && !holderWentBack(),
+        (standby.known() || (plan.hasSpare() && spare.known()))
+            && !diverged
+            && !sealed
+            && !holderWentBack(),
         spare.known(),
         succession == null ? Successor.BEHIND : succession.state(),
         rooms(),

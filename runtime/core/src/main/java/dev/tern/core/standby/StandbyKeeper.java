@@ -49,6 +49,9 @@ public final class StandbyKeeper {
   /** When a cut heals, one region may be heard so much sooner than another. */
   private static final long HEALING_MS = 700;
 
+  /** And after a cut from all, when every link is dialled again and then filled, so much. */
+  private static final long REDIALLING_MS = 5000;
+
   /** Both holders may be suspect for so long in passing, while a third region is not. */
   private static final long PASSING_MS = 300;
 
@@ -87,6 +90,7 @@ public final class StandbyKeeper {
   private final Map<Integer, Long> leastRoundTripMs = new HashMap<>();
 
   private final HolderRooms rooms = new HolderRooms();
+  private Map<Integer, RegionSize> sizes = Map.of();
   private long newUntilMs = Long.MIN_VALUE;
   private long revision;
   private long holderHeardAtMs;
@@ -136,6 +140,11 @@ public final class StandbyKeeper {
       heard.clear();
       loop.execute(() -> tick(shipping));
     }
+  }
+
+  /** Takes the latest measure of the regions, by their ids. */
+  void noteSizes(Map<Integer, RegionSize> latest) {
+    sizes = latest;
   }
 
   private boolean inCharge() {
@@ -231,8 +240,9 @@ public final class StandbyKeeper {
             plan,
             plan.region() == 0 ? cluster.links() : rooms.silencing(cluster.links(), loop.millis()),
             leastRoundTripMs,
-            rooms.of(plan.region()));
-    if (choice.standbyRoom() != DiskRoom.AMPLE) {
+            rooms.of(plan.region()),
+            sizes);
+    if (choice.isCrowded()) {
       newUntilMs = Long.MIN_VALUE; // Or it would come back to this standby, for being nearer.
     }
     if (plan.region() == 0 && !choice.allAnswer() && loop.millis() - startedAtMs < CHOOSE_BY_MS) {
@@ -324,7 +334,9 @@ public final class StandbyKeeper {
 
   private void keepReady(Shipping shipping, HolderChoice choice, boolean stalls) {
     Standby plan = choice.plan();
-    if (!choice.bothSilent()) {
+    // A link that is full of spans can keep pings late.
+    if (!choice.bothSilent()
+        || advancedAtMs.values().stream().anyMatch(it -> it > loop.millis() - Shipper.LATE_MS)) {
       holderHeardAtMs = loop.millis();
     }
     if (choice.third() == 0) {
@@ -337,7 +349,7 @@ public final class StandbyKeeper {
     boolean stranded =
         anyMarked
             && ((stalls && !catchingUp)
-                || (loop.millis() - aloneAtMs > HEALING_MS
+                || (loop.millis() - aloneAtMs > (catchingUp ? REDIALLING_MS : HEALING_MS)
                     && silentMs > (choice.isSound(choice.third()) ? PASSING_MS : HEALING_MS)));
     int successor = wantedSuccessor(choice, stranded);
     if (plan.successor() != 0

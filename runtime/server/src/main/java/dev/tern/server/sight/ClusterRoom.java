@@ -1,7 +1,9 @@
 package dev.tern.server.sight;
 
+import dev.tern.core.standby.RegionSize;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,8 +40,15 @@ record ClusterRoom(List<OfRegion> regions) {
     }
 
     private long dataBytes() {
-      return stores().mapToLong(NodeRoom::storedBytes).sum()
-          / Math.clamp(stores().count(), 1, REPLICAS);
+      return ofOneReplica(NodeRoom::storedBytes);
+    }
+
+    RegionSize size() {
+      return new RegionSize(ofOneReplica(NodeRoom::ownBytes), ofOneReplica(NodeRoom::roomBytes));
+    }
+
+    private long ofOneReplica(ToLongFunction<NodeRoom> bytes) {
+      return stores().mapToLong(bytes).sum() / Math.clamp(stores().count(), 1, REPLICAS);
     }
   }
 

@@ -48,6 +48,16 @@ public final class GuestRoom {
     this.guests = guests;
   }
 
+  /** Where a node keeps its guests. */
+  public static Path folderIn(Path dataDir) {
+    return dataDir.resolve("guests");
+  }
+
+  /** What files take on the disk. A snapshot's links count the tables twice. */
+  static long usedBytes(long fileBytes) {
+    return fileBytes * 2 / 3;
+  }
+
   /** {@code storedBytes} counts a file again for each link to it. */
   static long reserveBytes(long storedBytes) {
     return LEAST_RESERVE_BYTES + storedBytes / STORED_PARTS;
@@ -79,8 +89,7 @@ public final class GuestRoom {
   }
 
   void note(long storedBytes, long guestBytes, long freeBytes) {
-    // A snapshot's links count the tables twice.
-    long usedBytes = (storedBytes + guestBytes) * 2 / 3;
+    long usedBytes = usedBytes(storedBytes + guestBytes);
     long ampleBytes = usedBytes + Math.min(usedBytes, LOGS_BYTES);
     tight = freeBytes < ampleBytes + (tight ? ampleBytes / SLACK_PARTS : 0);
     long reserveBytes = reserveBytes(storedBytes) + guestBytes / GUEST_PARTS;

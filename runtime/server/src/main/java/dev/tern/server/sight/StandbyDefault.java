@@ -2,8 +2,10 @@ package dev.tern.server.sight;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.tern.core.directory.Standby;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Address;
+import dev.tern.core.standby.RegionSize;
 import dev.tern.server.config.StandbyConfig;
 import dev.tern.server.sight.ClusterOverview.Link;
 import dev.tern.server.sight.ClusterOverview.Problem;
@@ -12,8 +14,10 @@ import dev.tern.server.sight.ClusterRoom.OfRegion;
 import dev.tern.transport.Endpoint;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,12 +25,13 @@ import org.slf4j.LoggerFactory;
 /**
  * Turns standbys on in a cluster that can have them and whose operator has never chosen: one that
  * has grown to three regions, or that an earlier release founded. While it lacks the room, that is
- * a problem for the operator.
+ * a problem for the operator. Once they are on, it measures the regions for their placing.
  */
 final class StandbyDefault {
   private static final Logger LOG = LoggerFactory.getLogger(StandbyDefault.class);
   private static final long TICK_MS = 1000;
   private static final long WITHOUT_ROOM_MS = 5000;
+  private static final long SIZES_EVERY_MS = 20_000;
 
   private static final StatusRpc.Topic<Boolean, NodeRoom> NODE =
       new StatusRpc.Topic<>(70, Boolean.class, NodeRoom.class);
@@ -38,6 +43,9 @@ final class StandbyDefault {
   private final RemoteRegionPoller regions;
   private final ObservedNode subject;
   private final Consumer<Topology> propose;
+
+  /** By region, as of when all its nodes last answered. */
+  private final Map<Integer, RegionSize> sizes = new ConcurrentHashMap<>();
 
   /** {@code propose} offers the directory a topology, and need not succeed. */
   StandbyDefault(
@@ -91,9 +99,12 @@ final class StandbyDefault {
   }
 
   private static boolean isOpen(Topology topology) {
-    return !topology.standbysChosen()
-        && topology.regions().stream().filter(Topology.Region::canHold).count()
-            >= StandbyConfig.LEAST_REGIONS;
+    return !topology.standbysChosen() && hasChoice(topology);
+  }
+
+  private static boolean hasChoice(Topology topology) {
+    return topology.regions().stream().filter(Topology.Region::canHold).count()
+        >= StandbyConfig.LEAST_REGIONS;
   }
 
   private void tick() {
@@ -102,8 +113,13 @@ final class StandbyDefault {
             .routesLoop()
             .submit(
                 () ->
-                    Optional.of(subject.routes().topology()).filter(it -> isOpen(it) && inCharge()))
-            .thenCompose(open -> open.map(this::choose).orElse(completedFuture(TICK_MS)))
+                    Optional.of(subject.routes().topology())
+                        .filter(it -> hasChoice(it) && inCharge()))
+            .thenCompose(
+                topology ->
+                    topology
+                        .map(it -> isOpen(it) ? choose(it) : weigh(it))
+                        .orElse(completedFuture(TICK_MS)))
             .exceptionally(_ -> TICK_MS)
             .thenAcceptAsync(pauseMs -> loop.scheduleMs(pauseMs, this::tick), loop::execute);
   }
@@ -128,6 +144,29 @@ final class StandbyDefault {
               propose.accept(topology.withStandbys(!room.declined()));
               return TICK_MS;
             });
+  }
+
+  /** Completes with the pause until the next time. */
+  private CompletableFuture<Long> weigh(Topology topology) {
+    if (topology.regions().stream().allMatch(it -> it.standby().phase() == Standby.Phase.OFF)) {
+      return completedFuture(TICK_MS);
+    }
+    return measure()
+        .thenCompose(
+            room -> {
+              for (OfRegion region : room.regions()) {
+                topology.regions().stream()
+                    .filter(it -> region.whole() && it.name().equals(region.name()))
+                    .forEach(it -> sizes.put(it.id(), region.size()));
+              }
+              return subject.ask(this::tellSizes);
+            })
+        .thenApply(_ -> SIZES_EVERY_MS);
+  }
+
+  private boolean tellSizes(MetricsHistory recorder) {
+    recorder.host().standby().noteSizes(Map.copyOf(sizes));
+    return true;
   }
 
   private CompletableFuture<ClusterRoom> measure() {

@@ -2,6 +2,7 @@ package dev.tern.server.sight;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.core.standby.RegionSize;
 import dev.tern.server.sight.ClusterRoom.OfRegion;
 import java.util.Collections;
 import java.util.List;
@@ -42,6 +43,15 @@ class ClusterRoomTest {
         .contains("a node of west has not said whether it has room");
   }
 
+  @Test
+  void aRegionsSizeDoesNotDependOnTheGuestsThatItHolds() {
+    NodeRoom host = new NodeRoom("west-1", false, true, false, 45 * GIB, 15 * GIB, 31 * GIB, 0, 0);
+
+    assertThat(new OfRegion("west", "east", true, Collections.nCopies(3, host)).size())
+        .isEqualTo(region("west", "east", 41, 2).size())
+        .isEqualTo(new RegionSize(20 * GIB, 33 * GIB));
+  }
+
   private static ClusterRoom with(OfRegion west) {
     return new ClusterRoom(
         List.of(region("east", "west", 41, 2), west, region("south", "west", 41, 2)));
@@ -50,7 +60,7 @@ class ClusterRoomTest {
   private static OfRegion region(String name, String nearest, long diskGib, long memoryGib) {
     NodeRoom node =
         new NodeRoom(
-            name + "-1", false, true, false, 30 * GIB, diskGib * GIB, memoryGib * GIB, GIB / 2);
+            name + "-1", false, true, false, 30 * GIB, 0, diskGib * GIB, memoryGib * GIB, GIB / 2);
     return new OfRegion(name, nearest, true, Collections.nCopies(3, node));
   }
 }

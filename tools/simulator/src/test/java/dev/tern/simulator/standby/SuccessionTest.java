@@ -157,6 +157,27 @@ class SuccessionTest {
   }
 
   @Test
+  void norIfTheirLinksAreTheLastToHeal() {
+    found(5);
+    SimLinks.Cut cut = StandbyCluster.cutOff("home");
+    List<SimLinks.Cut> toHolders =
+        List.of(
+            StandbyCluster.between("home", standby().name()),
+            StandbyCluster.between("home", spare().name()));
+    links.add(cut);
+    toHolders.forEach(links::add);
+    buyForMs(8000);
+    long revision = sites.planOf(home).revision();
+
+    links.remove(cut);
+    buyForMs(3000);
+    toHolders.forEach(links::remove);
+    buyForMs(10_000);
+
+    assertThat(sites.planOf(home).revision()).isEqualTo(revision);
+  }
+
+  @Test
   void aStandbyThatTheLogHasOutrunCatchesUpFromTheSpare() {
     found(3);
     Standby before = sites.planOf(home);

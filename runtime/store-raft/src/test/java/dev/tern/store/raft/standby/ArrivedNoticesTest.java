@@ -2,8 +2,6 @@ package dev.tern.store.raft.standby;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tern.api.spi.Input;
-import dev.tern.api.spi.Output;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Network;
 import dev.tern.core.port.Peer;
@@ -60,10 +58,8 @@ class ArrivedNoticesTest implements Network {
   }
 
   private static StandbyHeader holding(long position, boolean sealed, long term) {
-    // As it is stored, with zeros for all that follows the position.
-    Output header = new Output().writeByte(StandbyHeader.Role.STANDBY.ordinal());
-    new LogPoint(position, 1).write(header.writeBoolean(sealed).writeVarLong(term));
-    return StandbyHeader.read(new Input(header.writeRaw(new byte[16]).toBytes()));
+    return new StandbyHeader(
+        StandbyHeader.Role.STANDBY, sealed, term, new LogPoint(position, 1), 0);
   }
 
   @Override

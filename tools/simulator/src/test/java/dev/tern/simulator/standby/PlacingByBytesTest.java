@@ -1,0 +1,98 @@
+package dev.tern.simulator.standby;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.core.directory.Standby;
+import dev.tern.core.standby.RegionSize;
+import dev.tern.core.store.DiskRoom;
+import dev.tern.testkit.cluster.RegionShape;
+import dev.tern.testkit.cluster.SimRegion;
+import dev.tern.testkit.world.World;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.IntFunction;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Five regions that differ in their data and in their disks. */
+class PlacingByBytesTest {
+  private static final int REGIONS = 5;
+
+  private final Map<Integer, RegionSize> sizes = new HashMap<>();
+  private World world;
+  private StandbyCluster sites;
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void standbysThatGrowMoveBeforeAnyDiskIsFullAndThenRest(long seed) {
+    found(seed);
+    SplittableRandom random = new SplittableRandom(seed);
+    // One region has room for all, and the others for one copy each or none.
+    int roomy = random.nextInt(1, REGIONS + 1);
+    measure(
+        id -> new RegionSize(random.nextInt(10, 40), id == roomy ? 250 : random.nextInt(5, 60)));
+
+    world.runForMs(40_000);
+    long version = sites.topology().version();
+    world.runForMs(15_000);
+
+    assertThat(sizes.keySet()).allMatch(it -> bytesAt(it) < sizes.get(it).roomBytes());
+    assertThat(sites.topology().version()).isEqualTo(version);
+    assertThat(sites.sites()).allMatch(it -> sites.planOf(it).phase() == Standby.Phase.READY);
+  }
+
+  @Test
+  void aCopyIsNotBegunWhereItCannotFit() {
+    found(1);
+    SimRegion home = sites.sites().getFirst();
+    int own = home.entry().orElseThrow().id();
+    int holder = sites.planOf(home).region();
+    measure(id -> new RegionSize(id == own ? 100 : 1, id == holder ? 110 : 50));
+
+    sites.machinesOf(holder).store().leaveRoom(DiskRoom.SHORT);
+
+    for (int step = 0; step < 200; step++) {
+      world.runForMs(100);
+      assertThat(sites.planOf(home).successor()).isIn(0, holder);
+    }
+    assertThat(sites.planOf(home).region()).isEqualTo(holder);
+  }
+
+  @Test
+  void whereThereIsRoomForAllNoStandbyMoves() {
+    found(1);
+    long version = sites.topology().version();
+
+    measure(id -> new RegionSize(10, 60L * id));
+    world.runForMs(10_000);
+
+    assertThat(sites.topology().version()).isEqualTo(version);
+  }
+
+  private void found(long seed) {
+    world = new World(seed);
+    sites = new StandbyCluster(world, true);
+    for (int i = 0; i < REGIONS; i++) {
+      sites.cluster.start(new RegionShape("region" + i, 1, 1, 1, 1 << 20));
+    }
+    sites.awaitServing();
+    world.runForMs(70_000); // By then distance alone moves no standby.
+    sites.awaitProtected();
+  }
+
+  private void measure(IntFunction<RegionSize> sizeOf) {
+    sites.topology().regions().forEach(it -> sizes.put(it.id(), sizeOf.apply(it.id())));
+    sites.cluster.nodes().stream()
+        .flatMap(it -> it.hosts().stream())
+        .forEach(it -> it.standby().noteSizes(Map.copyOf(sizes)));
+  }
+
+  private long bytesAt(int holder) {
+    return sites.topology().regions().stream()
+        .filter(it -> it.standby().region() == holder)
+        .mapToLong(it -> sizes.get(it.id()).copyBytes())
+        .sum();
+  }
+}
