@@ -9,6 +9,7 @@ import dev.tern.testkit.cluster.RegionShape;
 import dev.tern.testkit.cluster.SimRegion;
 import dev.tern.testkit.world.World;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.IntFunction;
@@ -29,16 +30,21 @@ class PlacingByBytesTest {
   void standbysThatGrowMoveBeforeAnyDiskIsFullAndThenRest(long seed) {
     found(seed);
     SplittableRandom random = new SplittableRandom(seed);
-    // One region has room for all, and the others for one copy each or none.
+    // One has little data and room for all, and the others room for one copy each or none.
     int roomy = random.nextInt(1, REGIONS + 1);
     measure(
-        id -> new RegionSize(random.nextInt(10, 40), id == roomy ? 250 : random.nextInt(5, 60)));
+        id ->
+            id == roomy
+                ? new RegionSize(1, 250)
+                : new RegionSize(random.nextInt(10, 40), random.nextInt(5, 60)));
 
     world.runForMs(40_000);
     long version = sites.topology().version();
     world.runForMs(15_000);
 
-    assertThat(sizes.keySet()).allMatch(it -> bytesAt(it) < sizes.get(it).roomBytes());
+    assertThat(sizes.keySet())
+        .as("%s, with standbys at %s", sizes, holders())
+        .allMatch(it -> bytesAt(it) < sizes.get(it).roomBytes());
     assertThat(sites.topology().version()).isEqualTo(version);
     assertThat(sites.sites()).allMatch(it -> sites.planOf(it).phase() == Standby.Phase.READY);
   }
@@ -87,6 +93,10 @@ class PlacingByBytesTest {
     sites.cluster.nodes().stream()
         .flatMap(it -> it.hosts().stream())
         .forEach(it -> it.standby().noteSizes(Map.copyOf(sizes)));
+  }
+
+  private List<Integer> holders() {
+    return sites.topology().regions().stream().map(it -> it.standby().region()).toList();
   }
 
   private long bytesAt(int holder) {
