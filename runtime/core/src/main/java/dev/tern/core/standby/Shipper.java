@@ -172,7 +172,16 @@ public final class Shipper {
   public ShippingProgress progress() {
     if (plan.region() == 0) {
       return new ShippingProgress(
-          State.OFF, stored, 0, 0, plan.revision(), false, false, Successor.BEHIND, Map.of(), false);
+          State.OFF,
+          stored,
+          0,
+          0,
+          plan.revision(),
+          false,
+          false,
+          Successor.BEHIND,
+          Map.of(),
+          false);
     }
     // A group with no leader, which keeps the hold on, is no reason to give the holders up.
     long lagMs = hold.holds() ? 0 : lag.read(log.end(), stored.position(group));
