@@ -11,8 +11,8 @@ in a run of three regions, 28% of Virginia's were on time.
 The rule is only that nothing *takes effect* abroad before its cause is stored. So the message may travel meanwhile.
 
 1. The sender's gate holds the message's place. It sends the message at once, with a ticket and the groups that it waits for. The receiver's `EarlyInbox` holds it unread.
-2. The sender asks each such group's leader to hurry. That ships at once, and sends the standby a `StoredNotice` behind the span.
-3. The standby logs a question, and if it then holds that position, unsealed and under that term, it tells the receiver.
+2. The sender asks each such group's leader to hurry. That ships at once what has not left, and sends the standby a `StoredNotice` behind the span.
+3. Once the standby has answered a span with that position, unsealed and under that term, it tells the receiver.
 4. The receiver reads the message once every group has been told. When the sender's own gate opens, that sends a short release, and the receiver reads the message if it still holds it.
 5. An inbox that is full hands its oldest message back. That then waits at the sender's gate, and the sender sends none early for a second.
 

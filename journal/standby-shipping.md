@@ -67,6 +67,7 @@ Even with [early messages](early-messages.md), a payout between Oregon and Sydne
 | short | it gives way | counts it as silent, so every rule for a holder that is away applies. A standby is succeeded after 10 s, and not ten minutes. |
 | tight | a third full, or with large disks half | moves a standby that shares them to a region that holds no copy, at any distance. It starts no copy anywhere else. |
 
+Those moves now go [by each region's bytes](bugs/N17-standbys-were-placed-by-count.md), and by the count of copies only until that is known.
 A standby is chosen while all disks are empty, so room at that time says nothing. A rule by the rate of growth would move sooner, but logs swing by gigabytes. A fresh spare in place of a full one must be sent all that filled the first.
 Within a region, a guest store counts the replicas of the holder and of the guests named before it, and leaves a node that is short for one that is ample, before it evens anything out.
 A follower copies its leader's files only while the disk has room for all of its data again, and otherwise applies its own log.

@@ -8,9 +8,11 @@
 
 **Fix** They have one. For a minute after it has chosen, a region takes any that turns out to be nearer by a tenth, by [a succession](../standby-succession.md).
 
-**Remains** A promotion copies what the spare holds 4 MB at a time in each group, with two round trips for each. So it takes over 60 s if the standby was about a gigabyte behind. No design bounds that time, since the bytes must cross the link,
-but several pages could be under way at once.
+A promotion also took two round trips for each 4 MB that only the spare held. It now reads the next page while it adds the last, which halves that.
 
-**Test** `SitesTest#aNewRegionThatChoseAFarStandbyTakesANearerOne`.
+**Remains** It takes over 60 s if one group of the standby was about two gigabytes behind, by arithmetic. No design bounds that time, since the bytes must cross the link.
+More pages could be under way, but where one begins is known only from the one before, and on a thin link they would all time out together.
 
-**Test of what is left** None. It takes a standby that is a gigabyte behind, and the simulator would hold that in memory several times, which is too much for a quick case. A smaller backlog on a narrow link would show only the time that no design can save.
+**Test** `SitesTest#aNewRegionThatChoseAFarStandbyTakesANearerOne`, and `LongTailTest`.
+
+**Test of what is left** None. It takes a standby that is gigabytes behind, and the simulator would hold that in memory several times, which is too much for a quick case. A smaller backlog on a narrow link would show only the time that no design can save.

@@ -20,6 +20,6 @@ After the final power cut those gates held their answers as witnesses, so no reg
 - Once a holder is tight, a new copy goes only to a region that has none.
 - A successor that was named in a silence takes over only if the standby is still silent or 3 s behind. It had been half a second, which any load exceeds.
 
-A witness's answer still waits at its gate. One that passed would let a site that was fenced, and has started again, vouch for others with marks that its successor has overtaken.
+Since then, [a witness's answer passes a gate that is shut](N14-full-holders-stopped-other-regions-restarts.md), and [standbys are placed by bytes](N17-standbys-were-placed-by-count.md).
 
 **Test** `HolderRoomTest`, `GuestRoomTest`, the case `full` of `StandbyTest`, and the fault `HOLDERS_LACK_ROOM` of the standby seeds.

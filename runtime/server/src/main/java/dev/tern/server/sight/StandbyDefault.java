@@ -159,6 +159,7 @@ final class StandbyDefault {
                     .filter(it -> region.whole() && it.name().equals(region.name()))
                     .forEach(it -> sizes.put(it.id(), region.size()));
               }
+              LOG.debug("standbys are placed by these sizes: {}", sizes);
               return subject.ask(this::tellSizes);
             })
         .thenApply(_ -> SIZES_EVERY_MS);
