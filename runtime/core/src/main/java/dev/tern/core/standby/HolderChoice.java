@@ -113,7 +113,8 @@ record HolderChoice(
     int present = plan.region();
     boolean filling = plan.successor() != 0 && plan.successor() != present;
     int other = filling ? plan.successor() : bestBut(present);
-    if (!mayTakeCopy(other)) {
+    // One that is full cannot do without its spare, and is succeeded as one that is away is.
+    if (standbyRoom == DiskRoom.SHORT || !mayTakeCopy(other)) {
       return false;
     }
     return knowsSizes()

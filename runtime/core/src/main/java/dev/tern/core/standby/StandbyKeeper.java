@@ -389,14 +389,17 @@ public final class StandbyKeeper {
     int best = choice.bestBut(plan.region());
     if (mustGo(choice) && best != 0) {
       // The spare's region can be filled only once the standby does without it.
-      return best == plan.spare()
-              && (choice.third() == 0
-                  || (!stranded
-                      && !outrun()
-                      && choice.isHeard(plan.region())
-                      && !any(it -> it.standbyLagMs() > EXCUSED_AFTER_MS)))
-          ? plan.region()
-          : choice.third();
+      if (best == plan.spare()
+          && (choice.third() == 0
+              || (!stranded
+                  && !outrun()
+                  && choice.isHeard(plan.region())
+                  && !any(it -> it.standbyLagMs() > EXCUSED_AFTER_MS)))) {
+        return plan.region();
+      }
+      if (!choice.eligible(plan.region()) || outrun() || choice.mayTakeCopy(choice.third())) {
+        return choice.third();
+      }
     }
     if ((stranded || choice.standbyIsFull() || any(StandbyKeeper::isOverdue))
         && (choice.mayTakeCopy(choice.third())

@@ -2,12 +2,15 @@ package dev.tern.simulator.standby;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.api.spi.Answer;
 import dev.tern.core.directory.Standby;
 import dev.tern.core.standby.RegionSize;
 import dev.tern.core.store.DiskRoom;
 import dev.tern.testkit.cluster.RegionShape;
 import dev.tern.testkit.cluster.SimRegion;
+import dev.tern.testkit.economy.CoinJarRef;
 import dev.tern.testkit.world.World;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -77,10 +80,35 @@ class PlacingByBytesTest {
     assertThat(sites.topology().version()).isEqualTo(version);
   }
 
+  /** To move it there, the full standby would have to do without the spare for a while. */
+  @Test
+  void aFullStandbyKeepsItsSpareThoughThatHasMoreRoom() {
+    found(1, 3);
+    SimRegion home = sites.sites().getFirst();
+    Standby plan = sites.planOf(home);
+    sites.machinesOf(plan.region()).store().leaveRoom(DiskRoom.SHORT);
+    world.runForMs(2000);
+
+    measure(id -> new RegionSize(10, id == plan.region() ? 10 : 1000));
+    world.runForMs(5000);
+    List<Answer> answers = new ArrayList<>();
+    StandbyCluster.clientOf(home)
+        .caller()
+        .call(CoinJarRef.Requests.buy(home.mintedKey("purse"), 1), answers::add);
+    world.runForMs(2000);
+
+    assertThat(answers).singleElement().isInstanceOf(Answer.Confirmed.class);
+    assertThat(sites.planOf(home)).isEqualTo(plan);
+  }
+
   private void found(long seed) {
+    found(seed, REGIONS);
+  }
+
+  private void found(long seed, int regions) {
     world = new World(seed);
     sites = new StandbyCluster(world, true);
-    for (int i = 0; i < REGIONS; i++) {
+    for (int i = 0; i < regions; i++) {
       sites.cluster.start(new RegionShape("region" + i, 1, 1, 1, 1 << 20));
     }
     sites.awaitServing();
