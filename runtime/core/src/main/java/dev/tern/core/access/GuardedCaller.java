@@ -1,5 +1,6 @@
 package dev.tern.core.access;
 
+import dev.tern.api.Instances;
 import dev.tern.api.Invalid;
 import dev.tern.api.Tern;
 import dev.tern.api.spi.ActorMethod;
@@ -14,6 +15,7 @@ import dev.tern.core.call.UpdateReceipt;
 import dev.tern.core.call.WatchCursor;
 import dev.tern.core.caller.Caller;
 import dev.tern.core.caller.OpenWatch;
+import dev.tern.core.caller.TaskKey;
 import dev.tern.core.caller.UpdateStream;
 import dev.tern.core.port.Loop;
 import java.util.function.BiConsumer;
@@ -120,6 +122,10 @@ public final class GuardedCaller implements Tern {
       long leastVersion,
       boolean fresh,
       Consumer<Answer> given) {
+    if (TaskKey.of(request) instanceof TaskKey key) {
+      repeatTask(request, key, stream, given);
+      return;
+    }
     NumberedKey key = NumberedKey.of(request);
     Consumer<Answer> listener = charging(request, key, given);
     if (listener == null) {
@@ -135,8 +141,23 @@ public final class GuardedCaller implements Tern {
     }
   }
 
+  /** Makes the call that an {@link AuthorizedConnection} made of the Java client's. */
+  private void repeatTask(Request task, TaskKey key, UpdateStream stream, Consumer<Answer> given) {
+    boolean toCopy = task.method().type().instances() == Instances.MULTI;
+    if (admitsSpelled(toCopy, key.client(), key.number() - key.floor(), given)
+        && charging(task.arguments().length, given) instanceof Consumer<Answer> listener) {
+      long floor = Role.SERVICE.isHeldBy(pass.identity()) ? key.floor() : 0;
+      String inward = key.as(scope.inward(key.client()), floor).textFor(task);
+      caller.call(named(task).withIdempotencyKey(inward), stream, listener);
+    }
+  }
+
   /** See {@link Caller#callOnce(Request, boolean, Consumer)}. */
   public void callOnce(Request request, boolean awaitVerdict, Consumer<Answer> given) {
+    if (TaskKey.of(request) != null) {
+      call(request, given);
+      return;
+    }
     NumberedKey key = NumberedKey.of(request);
     Consumer<Answer> listener = admits(request, given) ? charging(request, key, given) : null;
     if (listener == null) {
@@ -289,13 +310,13 @@ public final class GuardedCaller implements Tern {
   }
 
   /** A player who numbers its own updates is held to the bounds of a Java client. */
-  private boolean admitsKey(Request update, NumberedKey key, Consumer<Answer> listener) {
-    if (isForCopy(update.method())) {
-      return admitsNumber(key.stream(), listener);
+  private boolean admitsSpelled(
+      boolean toCopy, long client, long aboveFloor, Consumer<Answer> listener) {
+    if (toCopy) {
+      return admitsNumber(client, listener);
     }
     boolean fits =
-        key.number() - key.floor() < SubjectQuotas.MOST_ABOVE_FLOOR
-            || Role.SERVICE.isHeldBy(pass.identity());
+        aboveFloor < SubjectQuotas.MOST_ABOVE_FLOOR || Role.SERVICE.isHeldBy(pass.identity());
     if (!fits) {
       decline(listener, SubjectQuotas.FLOOR_TOO_LOW);
     }
@@ -304,7 +325,9 @@ public final class GuardedCaller implements Tern {
 
   private @Nullable Consumer<Answer> charging(
       Request request, @Nullable NumberedKey key, Consumer<Answer> listener) {
-    return key == null || admitsKey(request, key, listener)
+    return key == null
+            || admitsSpelled(
+                isForCopy(request.method()), key.stream(), key.number() - key.floor(), listener)
         ? charging(request.arguments().length, listener)
         : null;
   }

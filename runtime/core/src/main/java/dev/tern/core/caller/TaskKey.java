@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param region the only one in which a multi-instance actor knows the number
  * @param bornMs the date of the call, so that a repeat which comes too late is no new task
  */
-record TaskKey(int region, long client, long number, long floor, long bornMs) {
+public record TaskKey(int region, long client, long number, long floor, long bornMs) {
   private static final String PREFIX = "tern-task#";
 
   static final Answer MISUSED =
@@ -35,7 +35,7 @@ record TaskKey(int region, long client, long number, long floor, long bornMs) {
   }
 
   /** Null unless the request is a task with such a key. */
-  static @Nullable TaskKey of(Request request) {
+  public static @Nullable TaskKey of(Request request) {
     if (!isOn(request) || request.method().kind() != ActorMethod.Kind.TASK) {
       return null;
     }
@@ -51,7 +51,12 @@ record TaskKey(int region, long client, long number, long floor, long bornMs) {
     }
   }
 
-  String textFor(Request task) {
+  /** The same, where its client is known by another number. A floor of 0 lends the task none. */
+  public TaskKey as(long otherClient, long otherFloor) {
+    return new TaskKey(region, otherClient, number, otherFloor, bornMs);
+  }
+
+  public String textFor(Request task) {
     return PREFIX + HexFormat.of().formatHex(write().writeInt(checkOf(task, this)).toBytes());
   }
 

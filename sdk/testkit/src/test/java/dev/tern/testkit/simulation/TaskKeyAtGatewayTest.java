@@ -23,7 +23,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A player's Java client is left in doubt of a task, and he repeats it with the key that it got.
@@ -35,6 +34,7 @@ final class TaskKeyAtGatewayTest {
           Instances.SINGLE,
           """
           long gold;
+          @Query long gold() { return gold; }
           @Update void earn() { gold++; }
           @Task static java.util.concurrent.CompletableFuture<Void> redeem(TaskContext context) {
             return context.sleep(Duration.ofSeconds(4))
@@ -68,21 +68,39 @@ final class TaskKeyAtGatewayTest {
   }
 
   @Test
-  @ExpectedToFail("K10706")
   void andSoIsHeOverHttpAndOnASocket() {
-    GuardedCaller gateway =
-        new GuardedCaller(
-            scenario.inWest.caller(),
-            scenario.inWest.process().newLoop(),
-            new AccessPolicy(CATALOG, RULES),
-            new SubjectQuotas(),
-            ANA,
-            0);
+    GuardedCaller gateway = gatewayFor(ANA);
 
     gateway.callOnce(repeat, false, answers::add);
     gateway.call(repeat, answers::add);
     scenario.world.runForMs(3000);
 
     assertThat(answers).hasExactlyElementsOfTypes(Answer.Confirmed.class, Answer.Confirmed.class);
+    assertThat(updatesApplied()).isEqualTo(1);
+  }
+
+  @Test
+  void anotherPlayerWhoHasTheKeyDoesNotGetThatOutcome() {
+    gatewayFor(VerifiedToken.until(Long.MAX_VALUE, Identity.of("bo"))).call(repeat, answers::add);
+    scenario.world.runForMs(10_000);
+
+    assertThat(answers).singleElement().isInstanceOf(Answer.InDoubt.class);
+  }
+
+  private long updatesApplied() {
+    Answer answer =
+        scenario.settled(
+            scenario.inWest, CompiledActors.request(PLAYER, "ana", "gold", new Output()));
+    return ((Answer.Confirmed) answer).version();
+  }
+
+  private GuardedCaller gatewayFor(VerifiedToken token) {
+    return new GuardedCaller(
+        scenario.inWest.caller(),
+        scenario.inWest.process().newLoop(),
+        new AccessPolicy(CATALOG, RULES),
+        new SubjectQuotas(),
+        token,
+        0);
   }
 }
