@@ -1,6 +1,6 @@
 # E11503, E11502 and E11508. A captured value that changed stranded a task
 
-**Partly fixed.** Helpers and loops are left.
+**Partly fixed.** A value that also differs from piece to piece is left.
 
 **Found by** A test of the changed tasks from outside.
 
@@ -8,11 +8,11 @@
 
 **Cause** A replay compared values even where no other piece could have been meant.
 
-**Fix** The values of a [lone piece](../work-marks.md#lone-pieces) may differ.
+**Fix** The values of a [lone piece](../work-marks.md#lone-pieces) may differ. So may those of a helper that is called once, in whatever class, and [what all the pieces of a loop share](../work-marks.md#steady-values).
 
-**Cost** A byte for each site in a step. A lone piece hears its logged result even if it would now ask about something else, as under disk format 8.
+**Cost** Up to five bytes for each site in a step, and four for each steady value. A node reads the class files of each task as it starts. A lone piece hears its logged result even if it would now ask about something else, as under disk format 8.
 
-**Left** Work in a helper or a loop, or in a task that gives its context to another class, is still stuck on such a value. It looks just like the first turn of a loop whose order has changed, which would hear another's result.
-To tell them apart takes the calls of the whole program, and the weaver sees one class at a time.
+**Left** A task is still stuck on such a text if it is made anew for each turn of a loop, or for each of several calls of one helper. That looks just like a loop whose order has changed, which would hear another's result.
+So it is on a changed collection or record that a loop shares, and if the task gives its context to a constructor or to a method that may be overridden.
 
-**Test** `WorkAcrossBuildsTest` has lone pieces, seven ways for a piece's code to come again, and the helper as a marked case.
+**Test** `WorkAcrossBuildsTest` has lone pieces, seven ways for a piece's code to come again, shared values, helpers, and the text of each turn as a marked case.

@@ -25,22 +25,24 @@ sealed interface CapturedValue {
    * A value that could be a result or an argument. A build may add or drop fields, so each field
    * has a hash of its own.
    *
+   * @param making hashes the code that made it, if it is steady. It may then change while that
+   *     stays
    * @param rest hashes all of it but its fields, and is 0 if it is a service or cannot be read
    * @param paths hashes which fields it has, and is 0 if it has none
    * @param all hashes their values
    * @param fields the same for some of them, by the hash of each one's path
    */
-  record Data(int source, int rest, int paths, int all, Map<Integer, Integer> fields)
+  record Data(int source, int making, int rest, int paths, int all, Map<Integer, Integer> fields)
       implements CapturedValue {
-    static final Data UNREADABLE = new Data(0, 0, 0, 0, Map.of());
+    static final Data UNREADABLE = new Data(0, 0, 0, 0, 0, Map.of());
 
-    Data from(int otherSource) {
-      return new Data(otherSource, rest, paths, all, fields);
+    Data from(int otherSource, int otherMaking) {
+      return new Data(otherSource, otherMaking, rest, paths, all, fields);
     }
 
     @Override
     public int key() {
-      return source != 0 ? source : rest + all;
+      return source != 0 ? source : making != 0 ? making : rest + all;
     }
 
     @Override
@@ -49,6 +51,9 @@ sealed interface CapturedValue {
     }
 
     private boolean agreesWith(Data other) {
+      if (making != 0 && making == other.making) {
+        return true;
+      }
       if (rest != other.rest || paths == other.paths) {
         return rest == other.rest && all == other.all;
       }

@@ -21,6 +21,7 @@ record StepWork(Map<Integer, WorkMark> marks) {
   private static final int HAS_SOURCE = 1;
   private static final int IS_CODE = 2;
   private static final int HAS_FIELDS = 4;
+  private static final int HAS_MAKING = 8;
 
   static StepWork read(Input in) {
     List<WorkSite> sites = new ArrayList<>(1);
@@ -47,7 +48,7 @@ record StepWork(Map<Integer, WorkMark> marks) {
               in.readInt(),
               in.readList(Input::readInt),
               List.of(),
-              in.readBoolean()));
+              in.readBoolean() ? in.readInt() : 0));
     }
     return new WorkMark(sites.get(site), in.readList(_ -> readValue(in, sites)));
   }
@@ -58,10 +59,12 @@ record StepWork(Map<Integer, WorkMark> marks) {
     if ((flags & IS_CODE) != 0) {
       return new Code(source, readMark(in, sites));
     }
+    int making = (flags & HAS_MAKING) != 0 ? in.readInt() : 0;
     if ((flags & HAS_FIELDS) == 0) {
-      return new Data(source, in.readInt(), 0, 0, Map.of());
+      return new Data(source, making, in.readInt(), 0, 0, Map.of());
     }
-    Data value = new Data(source, in.readInt(), in.readInt(), in.readInt(), new LinkedHashMap<>());
+    Data value =
+        new Data(source, making, in.readInt(), in.readInt(), in.readInt(), new LinkedHashMap<>());
     for (int left = in.readCount(); left > 0; left--) {
       value.fields().put(in.readInt(), in.readInt());
     }
@@ -75,15 +78,22 @@ record StepWork(Map<Integer, WorkMark> marks) {
     if (sites.putIfAbsent(site, sites.size()) == null) {
       out.writeString(site.method()).writeVarLong(site.index()).writeInt(site.code());
       out.writeList(site.pieces(), (it, _) -> out.writeInt(it)).writeBoolean(site.isLone());
+      if (site.isLone()) {
+        out.writeInt(site.loneOperations());
+      }
     }
     out.writeList(mark.values(), (it, _) -> write(it, out, sites));
   }
 
   private void write(CapturedValue value, Output out, Map<WorkSite, Integer> sites) {
     int kind = value instanceof Data it ? (it.paths() == 0 ? 0 : HAS_FIELDS) : IS_CODE;
-    out.writeByte(kind | (value.source() == 0 ? 0 : HAS_SOURCE));
+    int making = value instanceof Data it ? it.making() : 0;
+    out.writeByte(kind | (value.source() == 0 ? 0 : HAS_SOURCE) | (making == 0 ? 0 : HAS_MAKING));
     if (value.source() != 0) {
       out.writeInt(value.source());
+    }
+    if (making != 0) {
+      out.writeInt(making);
     }
     switch (value) {
       case Code it -> write(it.mark(), out, sites);

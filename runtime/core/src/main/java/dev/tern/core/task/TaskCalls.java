@@ -10,6 +10,7 @@ import dev.tern.api.spi.Request;
 import dev.tern.api.spi.TaskHooks;
 import dev.tern.api.spi.TradePart;
 import dev.tern.api.spi.codec.Shape;
+import dev.tern.api.spi.weave.TaskPieces;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
 import dev.tern.core.Limits;
@@ -335,7 +336,7 @@ final class TaskCalls {
 
   WorkMark markOf(Callable<?> piece) {
     if (marker == null) {
-      String task = attempt.method().type().name() + "." + attempt.method().name();
+      TaskPieces task = TaskPieces.of(attempt.method());
       marker =
           new WorkMarker(
               catalog.valueClasses(), task, log.stream("marks").nextLong(), givenServices);

@@ -38,6 +38,9 @@ final class ValueHasher {
   /** Or bytes. A text that is too long loses its middle. */
   private static final int CHARS_PER_PART = 16;
 
+  /** Of objects that could be no result. One may lead to all of a library's workings. */
+  private static final int MOST_OBJECT_DEPTH = 2;
+
   private static final long UNREADABLE = 0;
 
   /** These say where work goes, and their text shows it. */
@@ -48,7 +51,7 @@ final class ValueHasher {
 
   /**
    * The JDK's collections that hold their own elements. Any other may stand for an outside store or
-   * be shared by threads, and so may what a wrapper such as {@code unmodifiableMap} hides.
+   * be shared by threads.
    */
   private static final Pattern PLAIN_COLLECTION =
       Pattern.compile(
@@ -83,6 +86,7 @@ final class ValueHasher {
   private final IdentityHashMap<Object, Boolean> services;
   private final TreeMap<Integer, Integer> fields = new TreeMap<>();
   private int partsLeft = MOST_PARTS;
+  private int objectDepth;
 
   ValueHasher(ValueClasses classes, long salt, IdentityHashMap<Object, Boolean> services) {
     this.classes = classes;
@@ -103,7 +107,16 @@ final class ValueHasher {
     }
   }
 
-  /** If it {@code mayBeOfAnyClass}, an object that cannot be read is known by its class. */
+  /** Whether it could be no result or argument, yet can be read: a game's object, or a wrapper. */
+  static boolean isObject(Object value, ValueClasses classes) {
+    return CollectionWrappers.isReadOnly(value)
+        || CollectionWrappers.isShared(value)
+        || (hasLastingName(value.getClass())
+            && !(value instanceof Record || value instanceof Enum || value instanceof Object[])
+            && !classes.include(value.getClass()));
+  }
+
+  /** If it {@code mayBeOfAnyClass}, an object that could be no result counts by its class too. */
   Data hash(@Nullable Object value, boolean mayBeOfAnyClass) {
     long rest;
     try {
@@ -111,11 +124,11 @@ final class ValueHasher {
     } catch (ConcurrentModificationException _) {
       return Data.UNREADABLE;
     }
-    if (rest == UNREADABLE
-        && mayBeOfAnyClass
+    if (mayBeOfAnyClass
         && value != null
-        && hasLastingName(value.getClass())) {
-      rest = ofText(value.getClass().getSimpleName());
+        && hasLastingName(value.getClass())
+        && isObject(value, classes)) {
+      rest = mix(rest, ofText(value.getClass().getSimpleName()));
     }
     if (rest == UNREADABLE) {
       return Data.UNREADABLE;
@@ -129,7 +142,7 @@ final class ValueHasher {
     while (fields.size() > MOST_FIELDS) {
       fields.pollLastEntry();
     }
-    return new Data(0, (int) rest | 1, paths, all, fields);
+    return new Data(0, 0, (int) rest | 1, paths, all, fields);
   }
 
   /** How much was read. */
@@ -156,23 +169,65 @@ final class ValueHasher {
       case Enum<?> it -> ofText(classes.storedNameOf(it));
       case byte[] it -> ofUnits(salt + 6, it.length, i -> it[i]);
       case Tern _ -> UNREADABLE;
-      case Record it -> ofFields(it, path, place, depth + 1);
+      case Record it -> ofResult(it, path, place, depth + 1);
       case Optional<?> it -> ofSequence(it.stream().toList(), path, place, depth + 1);
       case Map.Entry<?, ?> it when it.getClass().getModule() == Map.class.getModule() ->
           ofEntry(it, path, place, depth + 1);
-      case Collection<?> _, Map<?, ?> _ when !IS_PLAIN.get(value.getClass()) -> UNREADABLE;
-      case Set<?> it -> ofSet(it, path, place, depth + 1);
-      case Map<?, ?> it -> ofSet(it.entrySet(), path, place, depth + 1);
-      case Collection<?> it -> ofSequence(it, path, place, depth + 1);
+      case Collection<?> _, Map<?, ?> _ ->
+          isPlain(value) || hidesPlain(value, depth)
+              ? ofElements(value, path, place, depth + 1)
+              : UNREADABLE;
       case Object it when it.getClass().isArray() -> ofArray(it, path, place, depth + 1);
       case Object it when isShownByText(it) -> ofText(it.toString());
-      case Object it when classes.include(it.getClass()) -> ofFields(it, path, place, depth + 1);
+      case Object it when classes.include(it.getClass()) -> ofResult(it, path, place, depth + 1);
+      case Object it when objectDepth < MOST_OBJECT_DEPTH && hasLastingName(it.getClass()) ->
+          ofObject(it, path, place, depth + 1);
       default -> UNREADABLE;
     };
   }
 
-  private long ofFields(Object holder, long path, long place, int depth) {
-    for (Field field : fieldsOf(holder.getClass())) {
+  private static boolean isPlain(Object collection) {
+    return IS_PLAIN.get(collection.getClass());
+  }
+
+  /** A synchronized collection within another value is there to be changed by threads. */
+  private static boolean hidesPlain(Object wrapper, int depth) {
+    return (CollectionWrappers.isReadOnly(wrapper)
+            || (depth == 0 && CollectionWrappers.isShared(wrapper)))
+        && CollectionWrappers.behind(wrapper) instanceof Object hidden
+        && (isPlain(hidden) || hidden.getClass() == wrapper.getClass());
+  }
+
+  private long ofElements(Object collection, long path, long place, int depth) {
+    return switch (collection) {
+      case Set<?> it -> ofSet(it, path, place, depth);
+      case Map<?, ?> it -> ofSet(it.entrySet(), path, place, depth);
+      default -> ofSequence((Collection<?>) collection, path, place, depth);
+    };
+  }
+
+  private long ofResult(Object holder, long path, long place, int depth) {
+    addFields(holder, fieldsOf(holder.getClass()), path, place, depth);
+    boolean isVariant =
+        Stream.of(holder.getClass().getInterfaces()).anyMatch(it -> !it.getModule().isNamed());
+    return mix(salt + 8, isVariant ? classes.idOfVariant(holder.getClass()) : 0);
+  }
+
+  /** If it has final fields, they say which it is, and the others are such as counters. */
+  private long ofObject(Object holder, long path, long place, int depth) {
+    List<Field> all = fieldsOf(holder.getClass());
+    List<Field> fixed =
+        all.stream()
+            .filter(it -> Modifier.isFinal(it.getModifiers()) && !it.getName().startsWith("this$"))
+            .toList();
+    objectDepth++;
+    addFields(holder, fixed.isEmpty() ? all : fixed, path, place, depth);
+    objectDepth--;
+    return mix(salt + 8, 0);
+  }
+
+  private void addFields(Object holder, List<Field> which, long path, long place, int depth) {
+    for (Field field : which) {
       long inner = mix(path, field.getName().hashCode());
       long value = hash(read(field, holder), inner, place, depth);
       // The same code comes to other values in doubles, so they count as another field.
@@ -181,9 +236,6 @@ final class ValueHasher {
           (int) mix(place, value),
           Integer::sum);
     }
-    boolean isVariant =
-        Stream.of(holder.getClass().getInterfaces()).anyMatch(it -> !it.getModule().isNamed());
-    return mix(salt + 8, isVariant ? classes.idOfVariant(holder.getClass()) : 0);
   }
 
   private long ofEntry(Map.Entry<?, ?> entry, long path, long place, int depth) {

@@ -6,17 +6,20 @@ import dev.tern.core.task.CapturedValue.Data;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What a piece of blocking work was: its code, its place, and the values that it captured. It is
  * the same piece if its code and values are, wherever it stands now, or if it was edited in place.
- * Values are there to choose among pieces of one code, so those of a lone piece may differ.
+ * Values are there to choose among pieces of one code, so those of a lone piece may differ, and so
+ * may one that all such pieces share.
  */
 record WorkMark(WorkSite site, List<CapturedValue> values) {
   /** Whether this logged piece and one that a run asks for are the same. */
   boolean matches(WorkMark asked) {
     return isUneditedIn(asked)
+        || wasRearrangedInto(asked)
         || (wasEditedInto(asked.site)
             && (includes(values, asked.values) || includes(asked.values, values)))
         || (asked.wrapped() instanceof WorkMark inner && isUneditedIn(inner))
@@ -59,6 +62,14 @@ record WorkMark(WorkSite site, List<CapturedValue> values) {
             i ->
                 (isLone && values.get(i) instanceof Data)
                     || values.get(i).matches(asked.values.get(i)));
+  }
+
+  /** Code has only moved into a lone piece, or out of it to where its values are made. */
+  private boolean wasRearrangedInto(WorkMark asked) {
+    return site.isLone()
+        && site.loneOperations() == asked.site.loneOperations()
+        && hasPlaceOf(asked.site)
+        && Stream.concat(values.stream(), asked.values.stream()).allMatch(Data.class::isInstance);
   }
 
   private boolean hasPlaceOf(WorkSite now) {

@@ -1,6 +1,9 @@
 package dev.tern.core.task;
 
 import dev.tern.api.spi.TaskHooks.KnownWork;
+import dev.tern.api.spi.weave.TaskPieces;
+import dev.tern.api.spi.weave.TaskPieces.Capture;
+import dev.tern.api.spi.weave.TaskPieces.Piece;
 import dev.tern.api.spi.weave.WorkSite;
 import dev.tern.core.schema.ValueClasses;
 import dev.tern.core.task.CapturedValue.Code;
@@ -23,18 +26,17 @@ final class WorkMarker {
 
   private static final int MOST_LARGE = 16;
 
+  private static final Capture UNSEEN = new Capture(0, 0);
+
   private final ValueClasses classes;
-  private final String task;
+  private final TaskPieces task;
   private final long salt;
   private final IdentityHashMap<Object, Boolean> services;
   private final IdentityHashMap<Object, Data> large = new IdentityHashMap<>(0);
 
-  /**
-   * The {@code task} is named as a {@link WorkSite#method} is. No player knows the {@code salt}, so
-   * none can choose two values with one hash.
-   */
+  /** No player knows the {@code salt}, so none can choose two values with one hash. */
   WorkMarker(
-      ValueClasses classes, String task, long salt, IdentityHashMap<Object, Boolean> services) {
+      ValueClasses classes, TaskPieces task, long salt, IdentityHashMap<Object, Boolean> services) {
     this.classes = classes;
     this.task = task;
     this.salt = salt;
@@ -46,38 +48,64 @@ final class WorkMarker {
   }
 
   private WorkMark markOf(Object code, int depth) {
-    WorkSite site = WorkSite.of(code.getClass()).within(task);
+    WorkSite site = WorkSite.of(code.getClass());
     List<Field> fields =
         services.containsKey(code) ? List.of() : ValueHasher.fieldsOf(code.getClass());
+    Piece piece = task.at(site);
+    boolean isSeen = piece.captures().size() == fields.size();
     List<CapturedValue> values = new ArrayList<>(fields.size());
     for (int i = 0; i < fields.size(); i++) {
       int source = site.sources().size() == fields.size() ? site.sources().get(i) : 0;
-      Field field = fields.get(i);
-      values.add(valueOf(ValueHasher.read(field, code), field.getType(), source, depth));
+      Object value = ValueHasher.read(fields.get(i), code);
+      Object written = value instanceof KnownWork<?> it ? it.written() : value;
+      if (value != null && services.containsKey(value)) {
+        values.add(Data.UNREADABLE.from(source, 0));
+      } else if (written != null && depth < MOST_DEPTH && isCode(written)) {
+        values.add(new Code(source, markOf(written, depth + 1)));
+      } else {
+        Capture capture = isSeen ? piece.captures().get(i) : null;
+        values.add(dataOf(value, fields.get(i).getType(), source, piece, capture));
+      }
     }
-    return new WorkMark(site, values);
+    return new WorkMark(site.as(piece), values);
   }
 
-  private CapturedValue valueOf(@Nullable Object value, Class<?> declared, int source, int depth) {
-    if (value != null && services.containsKey(value)) {
-      return Data.UNREADABLE.from(source);
+  /**
+   * A value counts unless it is steady. A steady one still does if the pieces may find different
+   * things in it, as in a list or by an index.
+   */
+  private Data dataOf(
+      @Nullable Object value, Class<?> declared, int source, Piece piece, @Nullable Capture seen) {
+    Capture capture = seen == null ? UNSEEN : seen;
+    boolean mayBeOfAnyClass = Modifier.isAbstract(declared.getModifiers());
+    // Earlier work may be filling it.
+    boolean isShared =
+        value != null && CollectionWrappers.isShared(value) && (seen == null || seen.making() != 0);
+    Data data = isShared ? Data.UNREADABLE : hash(value, mayBeOfAnyClass);
+    if (value != null && ValueHasher.isObject(value, classes)) {
+      // What it holds may change unseen, as a client's token does, even while no code has.
+      int kind = mayBeOfAnyClass ? value.getClass().getSimpleName().hashCode() | 1 : 1;
+      return data.from(source != 0 ? source : capture.making() != 0 ? kind : capture.source(), 0);
     }
-    Object written = value instanceof KnownWork<?> it ? it.written() : value;
-    if (written != null && depth < MOST_DEPTH && isCode(written)) {
-      return new Code(source, markOf(written, depth + 1));
-    }
+    boolean isWhole = declared.isPrimitive() || (value instanceof String && !piece.hasIndex());
+    boolean isFree = piece.isOnly() || (piece.isProven() && isWhole);
+    int making = !piece.isProven() || source != 0 ? 0 : capture.source();
+    return data.from(source, isFree && capture.making() != 0 ? capture.making() : making);
+  }
+
+  private Data hash(@Nullable Object value, boolean mayBeOfAnyClass) {
     if (large.get(value) instanceof Data known) {
-      return known.from(source);
+      return known;
     }
     ValueHasher hasher = new ValueHasher(classes, salt, services);
-    Data data = hasher.hash(value, Modifier.isAbstract(declared.getModifiers()));
+    Data data = hasher.hash(value, mayBeOfAnyClass);
     if (hasher.parts() > LARGE_PARTS) {
       if (large.size() == MOST_LARGE) {
         large.clear();
       }
       large.put(value, data);
     }
-    return data.from(source);
+    return data;
   }
 
   private static boolean isCode(Object value) {

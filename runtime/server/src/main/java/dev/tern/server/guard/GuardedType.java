@@ -10,6 +10,7 @@ import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.api.spi.codec.Shape;
+import dev.tern.api.spi.weave.TaskPieces;
 import dev.tern.core.schema.Catalog;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -48,6 +49,11 @@ public final class GuardedType<A> implements ActorType<A> {
 
   /** The same actors and interceptors, none of which may hold a thread for longer than this. */
   public static Catalog guard(Catalog bare, long limitMs) {
+    // Or a task's first run would read class files on the loop, and against its limit.
+    bare.types().stream()
+        .<ActorMethod>flatMap(it -> it.methods().stream())
+        .filter(it -> it.kind() == ActorMethod.Kind.TASK)
+        .forEach(TaskPieces::of);
     return new Catalog(
         bare.types().stream().<ActorType<?>>map(it -> new GuardedType<>(it, limitMs)).toList(),
         bare.interceptors().stream().map(it -> guard(it, limitMs)).toList(),

@@ -8,6 +8,7 @@ import java.net.URLClassLoader;
 import java.nio.file.Path;
 import java.util.Enumeration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Loads one build of a game, though the class path may hold another of the same classes. */
 public final class JarsFirst extends URLClassLoader {
@@ -21,6 +22,11 @@ public final class JarsFirst extends URLClassLoader {
     } catch (MalformedURLException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  @Override
+  public @Nullable URL getResource(String name) {
+    return findResource(name) instanceof URL own ? own : super.getResource(name);
   }
 
   @Override

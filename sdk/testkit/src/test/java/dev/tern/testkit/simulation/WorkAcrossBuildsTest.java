@@ -57,6 +57,18 @@ final class WorkAcrossBuildsTest {
       "all.add(hear(shop, \"screen\", context.blocking(() -> shop.work(\"ana\", \"screen\"))));\n";
   private static final String CHARGE = SCREEN.replace("screen", "charge");
 
+  /** A helper in a class of its own, given the type of what goes with each name. */
+  private static final String COURIER =
+      """
+      class Courier {
+        static java.util.concurrent.CompletableFuture<String> send(
+            TaskContext context, SHOP shop, String name, %s extra) {
+          return context.blocking(() -> shop.work("ana", name, extra, 0));
+        }
+      }
+      """
+          .replace("SHOP", Workshop.class.getName());
+
   private static final String WRAPPING = "/* the helper wraps its work */";
   private static final String TEXT_OF_A_SET = "String.join(\",\", shop.setOf(\"a\", \"b\", \"c\"))";
 
@@ -252,7 +264,6 @@ final class WorkAcrossBuildsTest {
   }
 
   @Test
-  @ExpectedToFail("E11503")
   void aHelpersOnlyPieceMayCaptureOtherValues() {
     String work =
         "all.add(hear(shop, \"sent\", send(context, shop, %s)));".formatted(TEXT_OF_A_SET);
@@ -263,13 +274,38 @@ final class WorkAcrossBuildsTest {
   }
 
   @Test
-  @ExpectedToFail("E11504")
   void aValueMayBeMadeOutsideItsWork() {
     String values = "String who = context.key(), item = all.toString();";
 
     deploy(
         values + SCREEN.replace("\"screen\")", "\"screen\", item + who)"),
         values + "String body = item + who;" + SCREEN.replace("\"screen\")", "\"screen\", body)"));
+
+    assertEnded();
+  }
+
+  @Test
+  @ExpectedToFail("E11503")
+  void aTextOfEachTurnMayChangeItsOrder() {
+    String loop = loop("String body = item + %s;".formatted(TEXT_OF_A_SET), "item, body");
+
+    deploy(loop, loop);
+
+    assertEnded();
+  }
+
+  @Test
+  @ExpectedToFail("E11504")
+  void aHelpersLastPieceMayBeMendedAsAnotherIsAdded() {
+    String helper =
+        "class Own { static void go(TaskContext context, %s shop) { %%s } } Own.go(context, shop);"
+            .formatted(Workshop.class.getName());
+    String piece = "context.blocking(() -> shop.work(\"ana\", \"screen\"));";
+
+    deploy(
+        helper.formatted(piece),
+        helper.formatted(
+            piece.replace("\")", "\", 2)") + "if (shop == null) { context.blocking(() -> 1); }"));
 
     assertEnded();
   }
@@ -302,24 +338,149 @@ final class WorkAcrossBuildsTest {
     assertThat(shop.misheard).isEmpty();
   }
 
-  @Test
-  @ExpectedToFail("A10601")
-  void piecesThatDifferOnlyInUnreadableObjectsAreToldApart() {
-    String loop = loop("Parcel parcel = new Parcel(item);", "parcel.item");
+  /** Each is made anew for its item, and {@code name} gets that out of it. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          Parcel parcel = new Parcel(item);                                        | parcel.item
+          class Bean { String it; } var bean = new Bean(); bean.it = item;         | bean.it
+          var box = List.of(new Parcel(item));                                     | box.get(0).item
+          var batch = Collections.synchronizedList(List.of(item));                 | batch.get(0)
+          var batch = Collections.unmodifiableList(new ArrayList<>(List.of(item))); | batch.get(0)
+          var map = Collections.unmodifiableMap(new TreeMap<>(Map.of(1, item)));   | map.get(1)
+          """)
+  void piecesThatDifferOnlyInAnObjectOrBehindAWrapperAreToldApart(String made, String name) {
+    deploy(loop(made, name), loop(made, name));
 
-    deploy(loop, loop);
-
-    assertThat(shop.misheard).isEmpty();
+    assertEnded();
   }
 
   @Test
-  @ExpectedToFail("A10601")
-  void andSoAreThoseThatDifferOnlyBehindAWrapper() {
-    String loop = loop("var batch = Collections.synchronizedList(List.of(item));", "batch.get(0)");
+  void alsoIfOnlyTheFirstOfThemIsLogged() {
+    String work =
+        """
+        var turn = java.util.concurrent.CompletableFuture.allOf();
+        for (String item : shop.setOf("a", "b", "c")) {
+          Parcel parcel = new Parcel(item);
+          turn = turn.thenCompose(_ -> hear(shop, item, context.blocking(() -> shop.work("ana", parcel.item))))
+              .thenCompose(_ -> context.blocking(() -> shop.work("ana", "last", 1))).thenRun(() -> {});
+        }
+        all.add(turn);
+        """;
+
+    deploy(work, work);
+
+    assertThat(shop.misheard).isEmpty();
+    assertThat(stuck()).singleElement().matches(it -> it.reason().contains("other values"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        TEXT_OF_A_SET,
+        "shop.token().hashCode() * 1000",
+        "new Parcel(shop.token())",
+        "Collections.synchronizedList(new ArrayList<>(List.of(shop.token())))"
+      })
+  void whatAllPiecesOfALoopShareMayDiffer(String value) {
+    String shared = "var shared = %s;".formatted(value);
+    String work =
+        shared
+            + loop("", "item, shared")
+            + "for (String item : shop.setOf(\"d\", \"e\")) {"
+            + " all.add(hear(shop, item, Courier.send(context, shop, item, shared))); }";
+    String typed = work.replace(shared, shared + COURIER.formatted(typeOf(value)));
+
+    deploy(typed, typed);
+
+    assertEnded();
+  }
+
+  @Test
+  void butNotATextFromWhichAnIndexPicks() {
+    String work =
+        "String names = %s;".formatted(TEXT_OF_A_SET)
+            + """
+            for (int i = 0; i < 3; i++) {
+              int at = i;
+              all.add(hear(shop, names.split(",")[at], context.blocking(() -> shop.work("ana", names.split(",")[at]))));
+            }
+            """;
+
+    deploy(work, work);
+
+    assertThat(shop.misheard).isEmpty();
+    assertThat(stuck()).hasSize(1);
+  }
+
+  @Test
+  void anObjectOfALoopMayCountItsUses() {
+    String loop =
+        loop(
+            "class Port { final String name; int uses; Port(String it) { name = it; } }"
+                + " Port port = new Port(item); port.uses = shop.token().hashCode();",
+            "port.name");
 
     deploy(loop, loop);
 
+    assertEnded();
+  }
+
+  @Test
+  void aHelperInALoopMayBeGivenAToken() {
+    String work =
+        COURIER.formatted("String")
+            + "for (String item : shop.setOf(\"a\", \"b\", \"c\")) {"
+            + " all.add(hear(shop, item, Courier.send(context, shop, item, shop.token()))); }";
+
+    deploy(work, work);
+
+    assertEnded();
+  }
+
+  /** In each the first item is logged, and another takes its place. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "all.add(SEND.thenCompose(_ -> Courier.send(context, shop, \"last\", \"\")).thenRun(() -> {}));",
+        "interface Way { java.util.concurrent.CompletableFuture<String> go(TaskContext it); }"
+            + " class Second implements Way { public java.util.concurrent.CompletableFuture<String> go(TaskContext it)"
+            + " { return Courier.send(it, shop, \"last\", \"\"); } }"
+            + " Way way = new Second(); all.add(SEND.thenCompose(_ -> way.go(context)).thenRun(() -> {}));",
+        "class Chain { static java.util.concurrent.CompletableFuture<Void> on(TaskContext context, SHOP shop, String item) {"
+            + " return SEND.thenCompose(_ -> on(context, shop, \"last\")); } }"
+            + " all.add(Chain.on(context, shop, item));"
+      })
+  void aHelpersPieceThatMayComeAgainKeepsItsValues(String turns) {
+    String work =
+        COURIER.formatted("String")
+            + "String item = shop.setOf(\"a\", \"b\", \"c\").iterator().next();"
+            + turns
+                .replace("SEND", "hear(shop, item, Courier.send(context, shop, item, \"\"))")
+                .replace("SHOP", Workshop.class.getName());
+
+    deploy(work, work);
+
     assertThat(shop.misheard).isEmpty();
+    assertThat(stuck()).singleElement().matches(it -> it.reason().contains("other values"));
+  }
+
+  @Test
+  void andSoDoesOneThatABuildGivesSomethingElse() {
+    String work =
+        COURIER.formatted("String")
+            + "all.add(hear(shop, \"screen\", Courier.send(context, shop, \"screen\", \"\")));";
+
+    deploy(work, work.replace("screen", "charge"));
+
+    assertThat(shop.misheard).isEmpty();
+    assertThat(stuck()).hasSize(1);
+  }
+
+  private static String typeOf(String value) {
+    return value.equals(TEXT_OF_A_SET) ? "String" : value.endsWith("1000") ? "int" : "Object";
   }
 
   private static String loop(String made, String arguments) {

@@ -2,6 +2,8 @@ package dev.tern.api.spi.weave;
 
 import static java.lang.constant.ConstantDescs.CD_String;
 import static java.lang.constant.ConstantDescs.CD_void;
+import static java.lang.constant.ConstantDescs.INIT_NAME;
+import static java.util.stream.Collectors.toSet;
 
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.Instruction;
@@ -26,14 +28,20 @@ import java.lang.constant.MethodTypeDesc;
 import java.lang.reflect.AccessFlag;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Follows one method's values to the lambdas that capture them. A value has a <i>source</i> if it
@@ -55,7 +63,15 @@ final class CapturedSources {
   /** Hears of each instruction that makes a lambda, by its place in the method's code. */
   interface Listener {
     void made(int at, InvokeDynamicInstruction lambda, List<Value> captured);
+
+    /** Whether it goes into a call itself, and so sees what becomes of the operands. */
+    default boolean follows(int at, InvokeInstruction call, List<Value> operands) {
+      return false;
+    }
   }
+
+  /** What a statement has done so far: its last operation, or the last variable that it read. */
+  private record Trail(@Nullable Trail before, int operation, @Nullable Trail ofVariable) {}
 
   /** What is known of a value on the stack or in a variable. */
   static final class Value {
@@ -67,6 +83,34 @@ final class CapturedSources {
 
     /** The values that it was made from, or has been shown. */
     private final Set<Value> inputs = new HashSet<>(2);
+
+    private @Nullable Trail trail;
+    private boolean isMadeOnce;
+
+    /** One of a task's own. */
+    static Value ofArgument(int place) {
+      Value argument = new Value();
+      argument.trail = new Trail(null, CodeHashes.mix(1, place), null);
+      argument.isMadeOnce = true;
+      return argument;
+    }
+
+    /** Whether it stands for one and the same value all through a run. */
+    boolean isMadeOnce() {
+      return isMadeOnce;
+    }
+
+    /** The hashes of the instructions in its statement, and in those of the variables there. */
+    Set<Integer> operations() {
+      Set<Trail> reached = Collections.newSetFromMap(new IdentityHashMap<>());
+      Deque<Trail> next = new ArrayDeque<>(Stream.ofNullable(trail).toList());
+      while (next.poll() instanceof Trail it) {
+        if (reached.add(it)) {
+          Stream.of(it.before, it.ofVariable).filter(Objects::nonNull).forEach(next::add);
+        }
+      }
+      return reached.stream().map(Trail::operation).filter(it -> it != 0).collect(toSet());
+    }
 
     /** 0 if it has none. Ask once the whole method is read, for a loop may lead back. */
     int sourceAmong(List<Value> captured, MethodTypeDesc types) {
@@ -94,15 +138,23 @@ final class CapturedSources {
   /** For each label that is jumped to, from where. */
   private final Map<Label, List<Integer>> jumps = new HashMap<>();
 
-  /** {@code captured} are the first parameters of a lambda's body. */
-  CapturedSources(CodeHashes hashes, MethodModel method, List<Value> captured) {
+  private final BitSet repeated;
+  private @Nullable Trail trail;
+  private boolean isOnce;
+
+  /**
+   * @param captured the method's first parameters, as far as they are known
+   * @param repeated the elements of its code that one run may come to more than once
+   */
+  CapturedSources(CodeHashes hashes, MethodModel method, List<Value> captured, BitSet repeated) {
+    this.repeated = repeated;
     this.hashes = hashes;
     this.code = method.code().map(it -> it.elementList()).orElse(List.of());
     List<ClassDesc> parameters = new ArrayList<>(method.methodTypeSymbol().parameterList());
     if (!method.flags().has(AccessFlag.STATIC)) {
       parameters.addFirst(method.parent().orElseThrow().thisClass().asSymbol());
     }
-    for (int i = 0, slot = 0; i < captured.size(); i++) {
+    for (int i = 0, slot = 0; i < Math.min(captured.size(), parameters.size()); i++) {
       variables.put(slot, captured.get(i));
       slot += TypeKind.from(parameters.get(i)).slotSize();
     }
@@ -116,13 +168,17 @@ final class CapturedSources {
 
   void follow(Listener listener) {
     for (int at = 0; at < code.size(); at++) {
+      isOnce = !repeated.get(at);
+      int operation = hashes.partAt(code, at);
+      trail = operation == 0 ? trail : new Trail(trail, operation, null);
       switch (code.get(at)) {
         case LabelTarget it when jumps.containsKey(it.label()) -> join(at, jumps.get(it.label()));
         case InvokeDynamicInstruction it when CodeHashes.targetOf(it) != null -> {
           List<Value> captured = pop(it.typeSymbol().parameterCount());
           listener.made(at, it, captured);
-          stack.push(new Value());
+          stack.push(newValue());
         }
+        case InvokeInstruction it -> call(at, it, listener);
         case Instruction it -> follow(it);
         default -> {}
       }
@@ -131,8 +187,14 @@ final class CapturedSources {
 
   private void follow(Instruction step) {
     switch (step) {
-      case LoadInstruction it -> stack.push(variables.computeIfAbsent(it.slot(), _ -> new Value()));
-      case StoreInstruction it -> variables.put(it.slot(), pop());
+      case LoadInstruction it -> {
+        stack.push(variables.computeIfAbsent(it.slot(), _ -> newValue()));
+        trail = new Trail(trail, 0, stack.element().trail);
+      }
+      case StoreInstruction it -> {
+        variables.put(it.slot(), pop());
+        trail = null;
+      }
       case IncrementInstruction it -> variables.remove(it.slot());
       case ConstantInstruction it -> derive(it, List.of(), CD_String);
       case FieldInstruction it when it.opcode() == Opcode.GETSTATIC ->
@@ -142,9 +204,11 @@ final class CapturedSources {
       case FieldInstruction it when it.opcode() == Opcode.PUTFIELD -> derive(it, pop(2), CD_void);
       case InvokeDynamicInstruction it ->
           derive(it, pop(it.typeSymbol().parameterCount()), it.typeSymbol().returnType());
-      case InvokeInstruction it -> call(it);
       case Instruction it when it.opcode() == Opcode.CHECKCAST -> {}
-      case Instruction it when it.opcode() == Opcode.POP -> pop();
+      case Instruction it when it.opcode() == Opcode.POP -> {
+        pop();
+        trail = null;
+      }
       case Instruction it when it.opcode() == Opcode.DUP -> {
         Value top = pop();
         stack.push(top);
@@ -154,22 +218,34 @@ final class CapturedSources {
     }
   }
 
-  private void call(InvokeInstruction call) {
+  private void call(int at, InvokeInstruction call, Listener listener) {
     int receivers = call.opcode() == Opcode.INVOKESTATIC ? 0 : 1;
     List<Value> operands = pop(receivers + call.typeSymbol().parameterCount());
+    ClassDesc result = call.typeSymbol().returnType();
+    if (listener.follows(at, call, operands)) {
+      if (!result.equals(CD_void)) {
+        stack.push(newValue());
+      }
+      return;
+    }
     boolean isFixed =
         call.owner().asSymbol().packageName().equals("dev.tern.api")
             && CONTEXTS.contains(call.owner().asSymbol().displayName())
             && SAME_ALL_THROUGH.contains(call.name().stringValue());
-    derive(
-        call, operands.subList(isFixed ? 1 : 0, operands.size()), call.typeSymbol().returnType());
+    derive(call, operands.subList(isFixed ? 1 : 0, operands.size()), result);
+    if (call.name().equalsString(INIT_NAME)) {
+      // The object was on the stack before its arguments were.
+      operands.getFirst().trail = trail;
+    } else if (result.equals(CD_void) && !TaskCodeWeaver.notesSite(call)) {
+      trail = null;
+    }
     if (isFixed) {
       stack.element().remembers = false;
     }
   }
 
   private void derive(Instruction step, List<Value> operands, ClassDesc type) {
-    Value result = new Value();
+    Value result = newValue();
     result.isSequence = SEQUENCE.matcher(type.descriptorString()).matches();
     result.remembers = !isPlain(type);
     boolean takesNothingOut =
@@ -235,8 +311,15 @@ final class CapturedSources {
     jumps.computeIfAbsent(to, _ -> new ArrayList<>(1)).add(from);
   }
 
+  private Value newValue() {
+    Value value = new Value();
+    value.trail = trail;
+    value.isMadeOnce = isOnce;
+    return value;
+  }
+
   private Value pop() {
-    return stack.isEmpty() ? new Value() : stack.pop();
+    return stack.isEmpty() ? newValue() : stack.pop();
   }
 
   private List<Value> pop(int count) {

@@ -16,6 +16,7 @@ import java.lang.constant.DirectMethodHandleDesc;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -86,18 +87,26 @@ final class CodeHashes {
     };
   }
 
-  private int ofMethod(MethodModel method) {
+  /** The hashes of those of its instructions that have any. */
+  List<Integer> partsOf(MethodModel method) {
     List<CodeElement> code =
         method.code().stream()
             .flatMap(it -> it.elementStream().filter(Instruction.class::isInstance))
             .toList();
-    int hash = 1;
-    for (int at = 0; at < code.size(); at++) {
-      boolean isWoven = isHook(code, at) || (takesText(code, at + 1) && isHook(code, at + 1));
-      int part = isWoven ? 0 : of(code.get(at));
-      hash = part == 0 ? hash : mix(hash, part);
-    }
-    return hash;
+    return IntStream.range(0, code.size())
+        .mapToObj(at -> partAt(code, at))
+        .filter(it -> it != 0)
+        .toList();
+  }
+
+  /** As {@link #of}, but 0 for what a weaver has added. */
+  int partAt(List<CodeElement> code, int at) {
+    boolean isWoven = isHook(code, at) || (takesText(code, at + 1) && isHook(code, at + 1));
+    return isWoven ? 0 : of(code.get(at));
+  }
+
+  private int ofMethod(MethodModel method) {
+    return partsOf(method).stream().reduce(1, CodeHashes::mix);
   }
 
   private static boolean isHook(List<CodeElement> code, int at) {

@@ -10,12 +10,12 @@ import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.DirectMethodHandleDesc;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.Callable;
 
 /**
@@ -45,7 +45,6 @@ final class SiteFinder {
 
   static Map<Position, WorkSite> sitesIn(ClassModel type) {
     SiteFinder finder = new SiteFinder(type);
-    LoneLambdas loneLambdas = new LoneLambdas(type, finder.hashes);
     boolean keepsContext =
         type.fields().stream().anyMatch(it -> it.fieldTypeSymbol().equals(CONTEXT));
     for (MethodModel method : type.methods()) {
@@ -54,15 +53,17 @@ final class SiteFinder {
             keepsContext || method.methodTypeSymbol().parameterList().contains(CONTEXT);
         Map<ClassDesc, List<Lambda>> byKind = new LinkedHashMap<>();
         finder.find(method, List.of(), hasContext, byKind);
-        String name =
-            WorkSite.withoutPackage(type.thisClass().asInternalName())
-                + "."
-                + method.methodName().stringValue();
-        Set<Position> lone = loneLambdas.of(method);
-        byKind.values().forEach(it -> finder.add(name, it, lone));
+        byKind.values().forEach(it -> finder.add(nameOf(method), it));
       }
     }
     return finder.sites;
+  }
+
+  /** As a {@link WorkSite} names it. */
+  static String nameOf(MethodModel method) {
+    return WorkSite.withoutPackage(method.parent().orElseThrow().thisClass().asInternalName())
+        + "."
+        + method.methodName().stringValue();
   }
 
   /** Finds them in the order of the source, whatever numbers their bodies have. */
@@ -72,7 +73,7 @@ final class SiteFinder {
       boolean hasContext,
       Map<ClassDesc, List<Lambda>> byKind) {
     List<CodeElement> code = method.code().map(it -> it.elementList()).orElse(List.of());
-    new CapturedSources(hashes, method, given)
+    new CapturedSources(hashes, method, given, new BitSet())
         .follow(
             (at, made, captured) -> {
               ClassDesc kind = made.typeSymbol().returnType();
@@ -97,20 +98,13 @@ final class SiteFinder {
         .anyMatch(it -> it instanceof InvokeInstruction call && FutureAdoption.chains(call));
   }
 
-  private void add(String method, List<Lambda> lambdas, Set<Position> lone) {
+  private void add(String method, List<Lambda> lambdas) {
     List<Integer> pieces =
         lambdas.stream().map(it -> CodeHashes.mix(hashes.of(it.made), sourcesOf(it))).toList();
     for (int index = 0; index < lambdas.size(); index++) {
       Lambda it = lambdas.get(index);
       sites.putIfAbsent(
-          it.position,
-          new WorkSite(
-              method,
-              index,
-              hashes.of(it.made),
-              pieces,
-              sourcesOf(it),
-              lone.contains(it.position)));
+          it.position, new WorkSite(method, index, hashes.of(it.made), pieces, sourcesOf(it), 0));
     }
   }
 

@@ -90,6 +90,12 @@ public final class TaskCodeWeaver {
     return CLASS_FILES.transformClass(CLASS_FILES.parse(original), eachElement(weaver));
   }
 
+  static boolean notesSite(CodeElement element) {
+    return element instanceof InvokeInstruction it
+        && it.owner().asSymbol().equals(HOOKS)
+        && it.name().equalsString(NOTE_SITE);
+  }
+
   private static ClassTransform eachElement(ElementWeaver weaver) {
     return ClassTransform.transformingMethods((out, element) -> weave(out, element, weaver));
   }

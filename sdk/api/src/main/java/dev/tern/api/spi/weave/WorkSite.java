@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param code a hash of what its body calls, and of its constants
  * @param pieces for each of its kind in that method, in order, a hash of its code and its sources
  * @param sources for each value that it captures, as {@link CapturedSources} has it, or none
- * @param isLone whether it is among the {@link LoneLambdas} of that method
+ * @param loneOperations those of its {@link TaskPieces.Piece} if that is lone, and otherwise 0
  */
 public record WorkSite(
     String method,
@@ -29,10 +29,8 @@ public record WorkSite(
     int code,
     List<Integer> pieces,
     List<Integer> sources,
-    boolean isLone) {
-  public static final WorkSite UNKNOWN = new WorkSite("", 0, 0, List.of(), List.of(), false);
-
-  private static final String LONE = ";lone";
+    int loneOperations) {
+  public static final WorkSite UNKNOWN = new WorkSite("", 0, 0, List.of(), List.of(), 0);
 
   private static final ClassValue<AtomicReference<WorkSite>> BY_CLASS =
       new ClassValue<>() {
@@ -59,7 +57,7 @@ public record WorkSite(
               Integer.parseInt(parts[2]),
               numbersIn(parts[3]),
               numbersIn(parts[4]),
-              text.endsWith(LONE)));
+              0));
     }
   }
 
@@ -67,24 +65,19 @@ public record WorkSite(
     return !method.isEmpty();
   }
 
-  /** A task with another name may call this site's method any number of times. */
-  public WorkSite within(String task) {
-    return isLone && !method.equals(task)
-        ? new WorkSite(method, index, code, pieces, sources, false)
+  public boolean isLone() {
+    return loneOperations != 0;
+  }
+
+  /** The same, as one task has it. */
+  public WorkSite as(TaskPieces.Piece piece) {
+    return piece.isLone()
+        ? new WorkSite(method, index, code, pieces, sources, piece.operations())
         : this;
   }
 
   String toText() {
-    return method
-        + ";"
-        + index
-        + ";"
-        + code
-        + ";"
-        + textOf(pieces)
-        + ";"
-        + textOf(sources)
-        + (isLone ? LONE : "");
+    return method + ";" + index + ";" + code + ";" + textOf(pieces) + ";" + textOf(sources);
   }
 
   static String withoutPackage(String className) {
@@ -108,7 +101,7 @@ public record WorkSite(
       int index = kin.indexOf(type);
       return pieces.contains(0) || index < 0
           ? UNKNOWN
-          : new WorkSite(placeOf(type), index, pieces.get(index), pieces, List.of(), false);
+          : new WorkSite(placeOf(type), index, pieces.get(index), pieces, List.of(), 0);
     } catch (IllegalArgumentException _) {
       return UNKNOWN;
     }
