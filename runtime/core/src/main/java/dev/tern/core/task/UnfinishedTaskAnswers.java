@@ -121,6 +121,8 @@ final class UnfinishedTaskAnswers {
     return failure.equals(DIVERGED)
             || failure.equals(STRANDED)
             || failure.equals(LOG_LOST)
+            || failure.equals(END_LOST)
+            || failure.equals(OUTDATED)
             || failure.equals(LOG_GONE)
             || failure.equals(RESULT_UNLOGGED)
             || failure.equals(KEY_LOST)

@@ -77,6 +77,26 @@ final class LostChildTaskTest {
     assertThat(updatesOfPayee()).isEqualTo(1);
   }
 
+  @Test
+  void oneWhoseCalleeHasLostOnlyItsEndIsListedForThat() {
+    SimStore store = east.store();
+    client.caller().call(payment(""), _ -> {});
+    byte[] agent = StoreKeys.image(StoreKeys.Role.HOME, AGENT);
+    assertThat(
+            world.runUntil(
+                () ->
+                    store.peek(AGENT.shard(), agent).map(OwnershipHeader::versionIn).orElse(0L) > 0,
+                2000))
+        .isTrue();
+    lose(store.copy());
+    world.runForMs(5 * 60_000);
+
+    assertThat(east.nodes().getFirst().stuckTasks())
+        .filteredOn(it -> it.actor().key().equals("owner"))
+        .singleElement()
+        .matches(it -> it.reason().contains("accepted loss"));
+  }
+
   private void loseTheAgentsLogOncePaid(String order) {
     SimStore store = east.store();
     call(client, TreasuryRef.Requests.balance(AGENT.key()).withMoveHere());
