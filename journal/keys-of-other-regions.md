@@ -57,7 +57,7 @@ Numbered and pooled keys, and updates with no key, are never refused for any of 
 
 - While a gap is being filled, chosen keys are refused, and callers retry. That takes a round trip and a read for each 32 MiB of the actor's verdicts, or for each 65,536 missing keys.
   If the journal has a chosen key, the tentative view and the region's verdicts wait too. If a cut comes in that time, so it stays until the cut heals.
-- If such a copy is loaded anew in the cut, it has no tentative view, and takes no update.
+- That view [is stored](bugs/X11704-a-restart-in-a-cut-leaves-no-tentative-view.md), so that a copy which is loaded anew in the cut serves it too.
 - Beyond the table's memory, a few new keys in a million are refused for up to 25 minutes, and ever more once the filters have half the host's memory. A true repeat of an evicted key is refused in a cut.
 
 Keys that disk format 7 confirmed are sent only once the actor has had another.

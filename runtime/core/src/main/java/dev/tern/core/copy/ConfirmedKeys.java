@@ -156,6 +156,15 @@ public final class ConfirmedKeys {
     }
   }
 
+  boolean anyGaps() {
+    return !gaps.isEmpty();
+  }
+
+  /** Whether the prefix of this version may have a key that the shard has not been told. */
+  boolean hasGap(ActorId actor, int era, long version) {
+    return gaps.anyIn(actor, era, version);
+  }
+
   OfPrefix of(ActorId actor, Location sequencer, long version) {
     int era = sequencer.era();
     boolean hasGap = gaps.anyIn(actor, era, version);

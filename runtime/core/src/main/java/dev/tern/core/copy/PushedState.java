@@ -192,6 +192,10 @@ final class PushedState {
 
   private boolean advance(Push push) {
     long before = received.version();
+    if (push.keys().omittedThrough() > before && push.position() < journal.accepted()) {
+      // Until those keys have come, only the present prefix may bear a view.
+      view.current();
+    }
     if (!received.advance(push)) {
       return false;
     }

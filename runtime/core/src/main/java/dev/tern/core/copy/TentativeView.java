@@ -180,9 +180,12 @@ final class TentativeView implements RebaseRunner.Listener {
     return view == null ? snapshot == null : basis.isOlderThan(view);
   }
 
-  /** No later than the prefix of the latest rebase was last known to be current. */
-  long latestCurrentAtWallMs() {
-    return shard.host().regionClock().nowMs() - (loop.millis() - rebaseCurrentAtMs);
+  /**
+   * No later than the prefix of the view, or of the latest rebase, was last known to be current.
+   */
+  long currentAtWallMs(TentativeState state) {
+    long atMs = state.equals(view) ? Math.min(rebaseCurrentAtMs, behindSinceMs) : rebaseCurrentAtMs;
+    return shard.host().regionClock().nowMs() - (loop.millis() - atMs);
   }
 
   /** Whether the view rests on a prefix that has this version, if there is a view. */
@@ -265,7 +268,12 @@ final class TentativeView implements RebaseRunner.Listener {
 
   /** The view, if it rests on the shown prefix and has run every update. */
   @Nullable TentativeState upToDate() {
-    return outdated || viewNews != news || !stops.isEmpty() ? null : view;
+    return outdated || viewNews != news ? null : whole();
+  }
+
+  /** The view, on whatever prefix, if it has run every update. */
+  @Nullable TentativeState whole() {
+    return stops.isEmpty() ? view : null;
   }
 
   /** Says that updates may have joined the queue without being applied here. */

@@ -5,7 +5,6 @@ import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.Check;
 import dev.tern.core.Limits;
-import dev.tern.core.activation.Activation;
 import dev.tern.core.copy.ViewSnapshot.Basis;
 import dev.tern.core.shard.HostStats;
 import dev.tern.core.shard.Shard;
@@ -22,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A short backlog's snapshot is deleted in the batch that saves any news. That of a spilled one
  * outlives the news, and a successor would show it. So until it has been replaced or deleted, no
  * later view is shown, and no verdict is given that it lacks.
+ *
+ * <p>A prefix that came without its keys may bear no new view. The old one is then stored with it,
+ * and outlives the news in the same way.
  */
 final class ViewSnapshots {
   /** A copy that hears from its sequencer has news more often than this. */
@@ -52,7 +54,7 @@ final class ViewSnapshots {
   }
 
   private final Shard shard;
-  private final Activation copy;
+  private final Copy copy;
   private final Journal journal;
   private final TentativeView view;
   private final CopyCheckpointer saves;
@@ -76,9 +78,12 @@ final class ViewSnapshots {
   private long coveredNanos;
   private long lastBytes;
 
+  /** The version beside which a view that is held back could not be stored. */
+  private long unstorableAt;
+
   ViewSnapshots(
       Shard shard,
-      Activation copy,
+      Copy copy,
       Journal journal,
       TentativeView view,
       CopyCheckpointer saves,
@@ -126,6 +131,9 @@ final class ViewSnapshots {
     } else {
       delete();
     }
+    if (unstoredBeforeGap() instanceof TentativeState old && !take(old, true)) {
+      unstorableAt = basis.get().version();
+    }
     journal.ids().logRemovals(stored != null || decidedSince != null);
   }
 
@@ -142,7 +150,9 @@ final class ViewSnapshots {
     if (!(outlived() instanceof Taken it) || it.basis.isBeneath(next)) {
       return true;
     }
-    if (decidedSince == null && leaving.isEmpty() && !(isLong() && storeHasTime() && take(next))) {
+    if (decidedSince == null
+        && leaving.isEmpty()
+        && !(isLong() && storeHasTime() && take(next, false))) {
       delete();
     }
     return false;
@@ -163,8 +173,34 @@ final class ViewSnapshots {
         && isDue(state)
         && basis.get().isBeneath(state)
         && storeHasTime()) {
-      take(state);
+      take(state, false);
+    } else if (unstoredBeforeGap() != null) {
+      saves.soon();
     }
+  }
+
+  /** A view that is stored cannot move on until that is deleted, so a slow store gets none. */
+  private @Nullable TentativeState unstoredBeforeGap() {
+    return stored == null
+            && decidedSince == null
+            && view.whole() instanceof TentativeState old
+            && liesBeforeGap(old.baseVersion())
+            && basis.get().contained() < journal.accepted()
+            && basis.get().version() != unstorableAt
+            && storeHasTime()
+        ? old
+        : null;
+  }
+
+  /** Whether the keys are known of this prefix, but not of the one that the header has. */
+  private boolean liesBeforeGap(long version) {
+    ConfirmedKeys keys = copy.confirmedKeys();
+    if (!keys.anyGaps()) {
+      return false;
+    }
+    Basis now = basis.get();
+    return keys.hasGap(copy.id(), now.era(), now.version())
+        && !keys.hasGap(copy.id(), now.era(), version);
   }
 
   private @Nullable Taken outlived() {
@@ -199,10 +235,12 @@ final class ViewSnapshots {
   private boolean mayStay(Taken taken, int moreBytes) {
     return isOfUse(taken)
         && taken.appendedBytes + moreBytes <= MOST_APPENDED_BYTES
-        && (taken.basis.equals(basis.get()) || (isLong() && !view.hasShownBeyond(taken.basis)));
+        && (taken.basis.equals(basis.get())
+            || ((isLong() || liesBeforeGap(taken.basis.version()))
+                && !view.hasShownBeyond(taken.basis)));
   }
 
-  private boolean take(TentativeState state) {
+  private boolean take(TentativeState state, boolean withHeader) {
     byte[] index = journal.writeIndex();
     coveredBytes = journal.totalBytes();
     coveredNanos = state.workNanos();
@@ -212,7 +250,7 @@ final class ViewSnapshots {
     ViewSnapshot snapshot =
         new ViewSnapshot(
             new Basis(state.baseVersion(), state.basePosition(), basis.get().era()),
-            view.latestCurrentAtWallMs(),
+            view.currentAtWallMs(state),
             journal.accepted(),
             state.state().version(),
             index,
@@ -224,8 +262,12 @@ final class ViewSnapshots {
     decidedSince = decided;
     journal.ids().logRemovals(true);
     // The header must have the marks and the dates of the batches that will not be read.
-    saves.soon();
-    saves.onceSaved(() -> stage(bytes, copy.pinned(() -> put(taken, bytes, decided))));
+    if (withHeader && !shard.batchFull() && !shard.staged().suits(bytes.length)) {
+      put(taken, bytes, decided);
+    } else {
+      saves.soon();
+      saves.onceSaved(() -> stage(bytes, copy.pinned(() -> put(taken, bytes, decided))));
+    }
     return true;
   }
 

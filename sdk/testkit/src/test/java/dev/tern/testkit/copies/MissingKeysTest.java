@@ -68,6 +68,35 @@ final class MissingKeysTest {
     assertThat(shown).isSorted().containsOnly(1L, all);
   }
 
+  /** The link fails again between the state and its keys. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aCopyThatIsLoadedAnewMeanwhileServesItsOldView(boolean asSoonAsItIsSaved) {
+    TickerCluster ticker = new TickerCluster(1, 1);
+    SimLinks.Cut partition = part(ticker);
+    Request first = ticker.tick(true);
+    confirmManyAbroad(ticker, first);
+    ticker.cluster.links().remove(partition);
+    while (ticker.cluster.count(HostStats.Event.KEY_GAP) == 0) {
+      send(ticker, ticker.client, ticker.tick(true));
+    }
+    partition = part(ticker);
+    long shown = ticks(ticker);
+    ticker.world.runForMs(asSoonAsItIsSaved ? 20 : 5000);
+    ticker.near.nodes().forEach(SimNode::crash);
+    ticker.near.nodes().forEach(SimNode::start);
+    ticker.world.runForMs(15_000);
+
+    assertThat(ticks(ticker)).isEqualTo(shown).isLessThan(MORE_THAN_A_PUSH_TAKES);
+    assertThat(send(ticker, ticker.client, ticker.tick(false)))
+        .isInstanceOf(Answer.Tentative.class);
+    assertThat(send(ticker, ticker.client, first)).isInstanceOf(Answer.Tentative.class);
+
+    ticker.cluster.links().remove(partition);
+    ticker.world.runForMs(10_000);
+    assertThat(ticks(ticker)).isEqualTo(MORE_THAN_A_PUSH_TAKES + shown + 1);
+  }
+
   private static void confirmManyAbroad(TickerCluster ticker, Request first) {
     ticker.world.runForMs(3000);
     send(ticker, ticker.farClient, first);
