@@ -367,6 +367,9 @@ final class Subscription {
     if (askedUnder < lastLapse()) {
       askedUnder = shard.nextTicket();
     }
+    if (mayHaveGoneBack && mayBeUnsaved()) {
+      shard.host().mirror().askAbroad(region(), id);
+    }
     send(new Subscribe(id, askedUnder, version));
   }
 

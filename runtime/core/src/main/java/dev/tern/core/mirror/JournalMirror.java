@@ -11,6 +11,7 @@ import dev.tern.core.mirror.MirrorMessage.Hold;
 import dev.tern.core.mirror.MirrorMessage.Opened;
 import dev.tern.core.mirror.MirrorMessage.Part;
 import dev.tern.core.mirror.MirrorMessage.Release;
+import dev.tern.core.mirror.MirrorMessage.Versions;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Network;
@@ -79,6 +80,7 @@ public final class JournalMirror {
   private final HeldTails forOthers;
   private final HeldTails own;
   private final ShownStates shown;
+  private final ShownAbroad abroad;
   private final TailHolders holders;
   private final TailFetches fetches;
   private final TailReleases releases;
@@ -107,6 +109,7 @@ public final class JournalMirror {
     this.forOthers = new HeldTails(loop, budgets.neighboursTails(), _ -> false);
     this.own = new HeldTails(loop, budgets.ownTails(), ownedThroughout::get);
     this.shown = new ShownStates(budgets.shownStates(), budgets.memoryBytes());
+    this.abroad = new ShownAbroad(loop, cluster, budgets);
     this.holders = new TailHolders(loop, cluster);
     this.fetches = new TailFetches(loop, network, holders);
     this.releases = new TailReleases(loop, this::owns, this::release);
@@ -130,6 +133,7 @@ public final class JournalMirror {
     boolean fits = shownBytes + state.stateBytes() <= SHOWN_BYTES_A_SECOND;
     shownBytes += fits ? state.stateBytes() : 0;
     shown.keep(state);
+    abroad.shown(state);
     add(new StateOffer(fits ? state : state.withoutState(), waiter));
   }
 
@@ -155,9 +159,15 @@ public final class JournalMirror {
     return shown.of(actor);
   }
 
+  /** Asks the region of an actor's sequencer, too, what has been {@link #shown} here. */
+  public void askAbroad(int region, ActorId actor) {
+    abroad.ask(region, actor);
+  }
+
   /** Says that the store has that state, or a later one. */
   public void saved(ShownState state) {
     shown.saved(state);
+    abroad.saved(state);
     releases.saved(state.withoutState());
   }
 
@@ -212,6 +222,8 @@ public final class JournalMirror {
     if (message.region() != region) {
       if (message instanceof Fetch it) {
         from.send(new Fetched(it.region(), it.shards(), cluster.address(), List.of(), List.of()));
+      } else if (message instanceof Versions it) {
+        abroad.receive(from, it);
       }
       return;
     }
@@ -230,6 +242,7 @@ public final class JournalMirror {
         it.shown().forEach(shown::saved);
       }
       case Fetch it -> handOver(from, it);
+      case Versions _ -> {}
       case Fetched it -> {
         it.shown().forEach(shown::keep);
         fetches.take(it);

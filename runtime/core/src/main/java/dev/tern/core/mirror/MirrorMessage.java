@@ -3,13 +3,17 @@ package dev.tern.core.mirror;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
+import dev.tern.core.ActorId;
 import dev.tern.core.Limits;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Message;
 import dev.tern.core.port.Protocol;
 import java.util.List;
 
-/** Between the hosts of one region. Each may be lost, repeated or late. */
+/**
+ * Between the hosts of one region, but for {@link Versions} and its answer. Each may be lost,
+ * repeated or late.
+ */
 sealed interface MirrorMessage extends Message {
   /** The sender's. A later region at the same addresses counts its epochs anew. */
   int region();
@@ -73,6 +77,10 @@ sealed interface MirrorMessage extends Message {
       int region, List<Opened> shards, Address sender, List<Part> parts, List<ShownState> shown)
       implements MirrorMessage {}
 
+  /** To the host of some actors' sequencers, in another region. See {@link ShownAbroad}. */
+  record Versions(int region, List<ShownState> shown, List<ShownState> saved, List<ActorId> wanted)
+      implements MirrorMessage {}
+
   @Override
   default Protocol protocol() {
     return Protocol.MIRROR;
@@ -93,6 +101,11 @@ sealed interface MirrorMessage extends Message {
               .writeList(it.batches(), BatchId::write)
               .writeList(it.shown(), ShownState::write);
       case Fetch it -> out.writeByte(3).writeList(it.shards(), Opened::write);
+      case Versions it ->
+          out.writeByte(5)
+              .writeList(it.shown(), ShownState::write)
+              .writeList(it.saved(), ShownState::write)
+              .writeList(it.wanted(), ActorId::write);
       case Fetched it -> {
         it.sender().write(out.writeByte(4).writeList(it.shards(), Opened::write));
         out.writeList(it.parts(), Part::write).writeList(it.shown(), ShownState::write);
@@ -115,6 +128,12 @@ sealed interface MirrorMessage extends Message {
               Address.read(in),
               in.readList(Part::read),
               in.readList(ShownState::read));
+      case 5 ->
+          new Versions(
+              region,
+              in.readList(ShownState::read),
+              in.readList(ShownState::read),
+              in.readList(ActorId::read));
       default -> throw new Malformed("unknown kind of message about a journal's tail");
     };
   }

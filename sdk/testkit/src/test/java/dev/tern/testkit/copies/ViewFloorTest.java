@@ -121,14 +121,29 @@ final class ViewFloorTest {
     assertThat(headlinesShownFor(ticker, key, 10_000)).endsWith(30L);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {KEY, "cold"})
+  void afterAPowerCutTheViewWaitsForASequencerThatIsLate(String key) {
+    TickerCluster ticker = new TickerCluster(1, 3);
+    SimLinks.Cut stall = showUnsaved(ticker, key);
+    SimLinks.Cut late = ticker.cutOff(ticker.farClient.region().store().process());
+    ticker.near.nodes().forEach(SimNode::crash);
+    ticker.near.nodes().forEach(SimNode::start);
+    ticker.cluster.links().remove(stall);
+
+    assertThat(headlinesShownFor(ticker, key, 15_000)).allMatch(it -> it == 30);
+    ticker.cluster.links().remove(late);
+    assertThat(headlinesShownFor(ticker, key, 15_000)).containsOnly(30L);
+  }
+
   @Test
   @ExpectedToFail("N9")
-  void afterAPowerCutTheViewWaitsForASequencerThatIsLate() {
+  void andForOneWhoseHostHasRestartedToo() {
     TickerCluster ticker = new TickerCluster(1, 3);
     SimLinks.Cut stall = showUnsaved(ticker, KEY);
     ticker.cutOff(ticker.farClient.region().store().process());
-    ticker.near.nodes().forEach(SimNode::crash);
-    ticker.near.nodes().forEach(SimNode::start);
+    ticker.cluster.nodes().forEach(SimNode::crash);
+    ticker.cluster.nodes().forEach(SimNode::start);
     ticker.cluster.links().remove(stall);
 
     assertThat(headlinesShownFor(ticker, KEY, 15_000)).doesNotContain(1L);
