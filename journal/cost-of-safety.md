@@ -46,7 +46,7 @@ Later changes have narrowed some, such as those about bans and letters that wait
 | The accepted updates behind poisoned ones, at a sequencer | `host.run_limit_ms` for each | [E11](bugs/E11-a-cut-limit-bans-honest-players.md) |
 | A store group most of which has restarted, for every node in `store.seeds` | Until each answers, is taken off the list, or is declared gone | [S5](bugs/S5-old-disks-and-a-move.md), [S1](bugs/S1-seed-of-another-region.md) |
 | A copy's tentative calls, after a failover. They are refused after a second. | Until its journal has been run again | [L1](bugs/L1-long-journal-never-loads.md) |
-| The first keyed update of a shard's copies after it has moved, and the updates of its stream behind it | A round trip to the farthest region, and at most 250 ms | [K18](bugs/K18-a-resent-update-changes-its-place.md) |
+| The first keyed update of a shard's copies after it has moved, and the updates of its stream behind it | A round trip to the farthest region, and at most 750 ms | [K18](bugs/K18-a-resent-update-changes-its-place.md) |
 | The first call to a copy whose sequencer may have owed it a push as its shard moved, or to any while a region has yet to answer that shard | A round trip to the sequencer | [M14](bugs/M14-old-view-called-current.md), [L62](bugs/L62-each-copy-waits-after-a-move.md) |
 | The verdict *lost*, for an update with a key or over HTTP in a cut-off region | Until the cut heals | [M8](bugs/M8-one-key-through-two-regions.md) |
 | Letters, reminders and accepted updates under a ban | Poisoned letters drain at about ten a second. Those of a method that has cost a node wait for an operator | [E12](bugs/E12-a-ban-throws-away-accepted-work.md) |

@@ -14,7 +14,7 @@ Before a new epoch takes its first such update, it asks all the region's hosts, 
 So the sequencer rejects it as lost, or gives the verdict that it already has. A note can never make an answer wrong, and a missing one leaves things as they were.
 The keys of Java clients and WebSockets are noted too, since another caller may repeat them. While one waits for the notes, the later updates of its stream wait behind it.
 
-**Left** The repeat still takes a later place if no note reaches the successor: all that were told have restarted too, or were cut off from the host or the successor. A note from abroad also misses if that shard has moved, or if it takes over 250 ms ([N10](N10-a-resent-update-takes-a-later-place.md)).
+**Left** The repeat still takes a later place if no note reaches the successor: all that were told have restarted too, or were cut off from the host or the successor. A note from abroad also misses if that shard has moved, and a late one helps only at the sequencer ([N10](N10-a-resent-update-takes-a-later-place.md)).
 So it does if the host dies between the answer and the notes, which leave in the same turn, or if a host has over 65,536 notes.
 
 For the worst of these no fix is possible. Take two histories. In one, the host answers the update while its store and the other regions are out of reach, as promise 5 demands, and its whole region then loses power. In the other, the update is never sent.
@@ -29,7 +29,7 @@ A caller that was answered has the receipt, though. Asking for it rejects the up
 Two other cases there, and one of `ReceiptRecordTest`, need a lost key to be confirmed on its repeat. They now restart the region that has the note, and assert what they did before.
 
 **Cost** Such a repeat is now rejected, where it was applied late, so its caller must use a new key. While the store is slow, each keyed update costs two small messages and one for each other region, of a new protocol in wire format 5.
-After a shard has moved, its first such update waits for a round trip to the farthest region, and at most 250 ms. Notes take up to about 3 MiB on each loop.
+After a shard has moved, its first such update waits for a round trip to the farthest region, and at most 750 ms. Notes take up to about 5 MiB on each loop.
 
 **Attacked** Only by reading, which found no wrong answer. The `store` scenario of the check then held R3.c, R3.d and R9 on real nodes, but it had shown this bug only once in seven runs.
 

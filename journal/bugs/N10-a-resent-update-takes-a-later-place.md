@@ -8,14 +8,17 @@
 
 **Cause** A successor asked for notes once, and waited 250 ms. It never asked a region that was cut off in that moment, and did not wait for one that is far away.
 
-**Fix** It asks each keeper until that has answered, once a second for the 15 minutes that a note lasts.
+**Fix** It asks each keeper until that has answered, once a second for the 15 minutes that a note lasts. It waits for a region in reach as long as that one's round trip and 100 ms, from 250 to 750 ms.
+A flat 750 ms was tried, and had a tentative update refused as a cut began.
 
-**Cost** While a keeper is silent, the shard has a timer each second.
+In a partition it must take new keys, and cannot tell this one from them. But the sequencer's host keeps notes too, and each now says when its update was answered. An update that the region took *later* under that key is a repeat which its journal did not know, and the sequencer rejects it as lost.
+A first attempt that was journaled after all has an earlier time, and is confirmed. So the journal needs no new mark. Both times are of one region's clock. If that is set back, a repeat may pass, or a first attempt be rejected as lost.
 
-**Left** The repeat takes a later place if it comes while no keeper of its note can be heard, or if there is none: all that were told have restarted, or were cut off from the host.
-A wait of 750 ms for distant regions was tried, and had a tentative update refused as a cut began. So a note abroad also misses if it takes over 250 ms to come, if its shard has moved to another host there, and a host keeps 65,536.
+**Cost** While a keeper is silent, the shard has a timer each second. A note has six more bytes on the wire, and one more object on the heap.
+While a shard has a note that is over a second old, as after a cut has swallowed the word to forget it, its sequencers read each batch once more. That lasts up to 15 minutes.
 
-For a note that nobody has, [no fix is possible](K18-a-resent-update-changes-its-place.md#what-no-server-can-do). For one that is out of reach, the successor must take new keys by promise 5, and cannot tell this one from them.
-The sequencer could reject it afterwards, if it has the note. But the first attempt may have been journaled after all, and it would then reject that. The journal would have to say which updates were taken without the notes. That was not built.
+**Left** The repeat takes a later place if neither the successor nor the sequencer has its note: all that were told have restarted, its shard has moved to another host there, or a host had over 65,536. For a note that nobody has, [no fix is possible](K18-a-resent-update-changes-its-place.md#what-no-server-can-do).
 
-**Test** `LateNotesTest`. Its `#aRepeatInsideThatPartitionKeepsItsPlace` and `#theSuccessorWaitsForARegionThatIsFarAway` are expected to fail.
+So it does if the sequencer is inside the partition too, and the only note outside. That side then holds the same bytes as in a history with no first attempt. To be safe it would have to confirm no chosen key for 15 minutes after each failover in a partition, nor any update behind one. That refuses ordinary use, and was not built.
+
+**Test** `LateNotesTest`. Its `#aRepeatKeepsItsPlaceIfItsSequencerIsInsideThePartitionToo` is expected to fail.

@@ -114,7 +114,10 @@ final class TentativeAnswers {
         shard
             .host()
             .unjournaledKeys()
-            .answering(shard.number(), answers.stream().map(it -> it.attempt().call()))
+            .answering(
+                shard.number(),
+                shard.host().regionClock().nowMs(),
+                answers.stream().map(it -> it.attempt().call()))
             .forEach(hash -> noted.add(new NotedKey(hash, this)));
       }
       answers.forEach(it -> it.attempt().answer(it.answer(), it.issuedAtS()));

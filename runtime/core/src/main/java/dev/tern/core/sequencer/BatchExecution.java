@@ -1,6 +1,7 @@
 package dev.tern.core.sequencer;
 
 import dev.tern.api.spi.Answer;
+import dev.tern.core.call.VerdictRun;
 import dev.tern.core.port.Loop;
 import dev.tern.core.state.LiveState;
 import dev.tern.core.state.RecordedUpdate;
@@ -202,6 +203,9 @@ final class BatchExecution implements OffloadedOrdering.Outcome {
   private Answer apply(LiveState live, RecordedUpdate update) {
     if (verdictOnAll != null) {
       return verdictOnAll;
+    }
+    if (keys.isResent(update)) {
+      return VerdictRun.LOST;
     }
     if (!stopped.isEmpty() && stopped.get(latestPosition()) instanceof Answer verdict) {
       return verdict;

@@ -347,7 +347,7 @@ final class BatchOrderer {
       FairBatchScheduler.Turn turn, Map<CallId, StoredOutcome> decidedKeys) {
     CopyProgress from = turn.from();
     boolean checkingSize = batchesToCheck > 0 || suspects.careful();
-    KeyVerdicts.Judge judge = sharedKeys.judgeOf(turn.batch(), decidedKeys);
+    KeyVerdicts.Judge judge = sharedKeys.judgeOf(from.region, turn.batch(), decidedKeys);
     BatchExecution next = new BatchExecution(from, turn.batch(), judge, suspects, checkingSize);
     next.setVerdictOnAll(shard.host().standby().verdictOnAllOf(activation.id()));
     if (from.owedBytes() > MAX_RESULT_BYTES_WHEN_LOST

@@ -12,13 +12,16 @@ import dev.tern.core.shard.OutcomeStore;
 import dev.tern.core.shard.RegionContact;
 import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.StoredOutcome;
+import dev.tern.core.shard.UnjournaledKeys;
 import dev.tern.core.state.RecordedUpdate;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +55,7 @@ final class KeyVerdicts {
   static final class Judge {
     private final Map<CallId, StoredOutcome> earlier = new HashMap<>();
     private final Map<CallId, StoredOutcome> decided = new LinkedHashMap<>();
+    private Set<CallId> resent = Set.of();
     private int repeats;
     private int tooOld;
     private long forgottenThroughMs;
@@ -83,6 +87,13 @@ final class KeyVerdicts {
         return OTHER_METHOD;
       }
       return first.answer();
+    }
+
+    /**
+     * Whether its first attempt was answered and then lost, so that it would take a later place.
+     */
+    boolean isResent(RecordedUpdate update) {
+      return !resent.isEmpty() && resent.contains(update.id());
     }
 
     /** Takes back the verdict of an update that has just been run, and changed nothing. */
@@ -122,9 +133,19 @@ final class KeyVerdicts {
   }
 
   /** A judge that has the verdicts so far on a batch's keys, which are {@link #known}. */
-  Judge judgeOf(UpdateBatch batch, Map<CallId, StoredOutcome> ofStint) {
+  Judge judgeOf(int region, UpdateBatch batch, Map<CallId, StoredOutcome> ofStint) {
     Judge judge = new Judge(ofStint);
     judge.forgottenThroughMs = shard.meta().keysForgottenThroughMs();
+    UnjournaledKeys notes = shard.host().unjournaledKeys();
+    if (notes.anyLeftOverIn(shard.number())) {
+      judge.resent = new HashSet<>();
+      batch.forEach(
+          (update, _) -> {
+            if (notes.isResent(region, actor, update)) {
+              judge.resent.add(update.id());
+            }
+          });
+    }
     if (readings.get(batch) instanceof Reading reading) {
       reading.lookups.forEach(
           (id, lookup) -> {

@@ -10,14 +10,17 @@ import java.util.List;
 
 /** Between the {@link UnjournaledKeys} of hosts. */
 sealed interface KeyMessage extends Message {
-  /** A hash of an actor and a key, and for how much longer it is to be kept. */
-  record Note(long hash, long leftMs) {
+  /**
+   * A hash of an actor and a key, for how much longer it is to be kept, and when its update was
+   * answered by its region's clock.
+   */
+  record Note(long hash, long leftMs, long answeredAtWallMs) {
     static Note read(Input in) {
-      return new Note(in.readLong(), in.readVarLong());
+      return new Note(in.readLong(), in.readVarLong(), in.readVarLong());
     }
 
     void write(Output out) {
-      out.writeLong(hash).writeVarLong(leftMs);
+      out.writeLong(hash).writeVarLong(leftMs).writeVarLong(answeredAtWallMs);
     }
   }
 

@@ -2,6 +2,7 @@ package dev.tern.core.shard;
 
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
+import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
 import dev.tern.core.Limits;
 import dev.tern.core.NumberedKey;
@@ -13,9 +14,10 @@ import dev.tern.core.port.Network;
 import dev.tern.core.port.Peer;
 import dev.tern.core.port.Protocol;
 import dev.tern.core.shard.KeyMessage.Note;
+import dev.tern.core.state.RecordedUpdate;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -32,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * <p>If such an update is lost with its host, the store has no trace of it, and its repeat would be
  * applied as a new one, behind later updates. So the host tells two other nodes, and the shard's
  * host in each other region. They keep a note in memory. A successor collects those, and withdraws
- * a key that has a note and no outcome.
+ * a key that has a note and no outcome. One that it took without them is rejected by the sequencer.
  */
 public final class UnjournaledKeys {
   /** As long as a key is promised to hold. An outcome, if there is one, outlasts its note. */
@@ -40,7 +42,7 @@ public final class UnjournaledKeys {
 
   private static final int NODES_TOLD = 2;
 
-  /** They take about 3 MiB. Beyond that, a shard's newest takes the place of its oldest. */
+  /** They take about 5 MiB. Beyond that, a shard's newest takes the place of its oldest. */
   private static final int MOST_NOTES = 1 << 16;
 
   private static final long TIDY_EVERY_MS = 60_000;
@@ -49,6 +51,14 @@ public final class UnjournaledKeys {
 
   /** A host that has not answered by then may be dead, and promise 5 does not wait for it. */
   private static final long ANSWERS_WITHIN_MS = 250;
+
+  /** A region that is far away has its round trip and this, within the longest wait. */
+  private static final long SLACK_ABROAD_MS = 100;
+
+  private static final long LONGEST_WAIT_MS = 750;
+
+  /** Younger notes are those of updates that are on their way to the journal. */
+  private static final long LEFT_OVER_AFTER_MS = 1000;
 
   /** One shard's search for notes. It goes on for as long as a keeper has yet to answer. */
   private final class Search {
@@ -78,7 +88,8 @@ public final class UnjournaledKeys {
       }
       abroad.forEach(region -> ask(region, ownerInReach(region, shard)));
       local.forEach(host -> ask(host, network.peer(host)));
-      loop.scheduleMs(then == null ? ASKS_EVERY_MS : ANSWERS_WITHIN_MS, this::askAgain);
+      loop.scheduleMs(
+          then == null ? ASKS_EVERY_MS : Math.max(1, longestWaitMs() - ageMs), this::askAgain);
     }
 
     private void ask(Object keeper, @Nullable Peer at) {
@@ -100,9 +111,22 @@ public final class UnjournaledKeys {
     }
 
     private boolean worthWaiting(Object keeper, long ageMs) {
-      return ageMs < ANSWERS_WITHIN_MS
+      return ageMs < waitMsFor(keeper)
           && questions.get(tickets.get(keeper)) instanceof Question open
           && open.sent();
+    }
+
+    private long longestWaitMs() {
+      return tickets.keySet().stream().mapToLong(this::waitMsFor).max().orElse(0);
+    }
+
+    private long waitMsFor(Object keeper) {
+      long roundTripMs =
+          cluster.links().stream()
+              .filter(it -> keeper.equals(it.region()))
+              .mapToLong(it -> it.roundTripMs())
+              .sum();
+      return Math.clamp(roundTripMs + SLACK_ABROAD_MS, ANSWERS_WITHIN_MS, LONGEST_WAIT_MS);
     }
 
     private boolean unanswered(Object keeper) {
@@ -117,14 +141,16 @@ public final class UnjournaledKeys {
     }
   }
 
+  private record Held(long endMs, long answeredAtWallMs) {}
+
   private record Question(Search of, boolean sent) {}
 
   private final Loop loop;
   private final Network network;
   private final Cluster cluster;
 
-  /** By shard and hash, when each note ends. */
-  private final Int2ObjectLinkedOpenHashMap<Long2LongLinkedOpenHashMap> notes =
+  /** By shard and hash. */
+  private final Int2ObjectLinkedOpenHashMap<Long2ObjectLinkedOpenHashMap<Held>> notes =
       new Int2ObjectLinkedOpenHashMap<>(0);
 
   private final Map<Long, Question> questions = new HashMap<>(0);
@@ -142,7 +168,10 @@ public final class UnjournaledKeys {
 
   /** Whether a call has a key of its caller's choice, which any other caller may repeat. */
   public static boolean concern(CallMessage.Call call) {
-    CallId id = call.idOfClient();
+    return concern(call.idOfClient());
+  }
+
+  private static boolean concern(CallId id) {
     return NumberedKey.spells(id) || id.chosen();
   }
 
@@ -158,9 +187,12 @@ public final class UnjournaledKeys {
    * Call it before a shard's updates get tentative answers that have not waited for the journal.
    * Returns the hashes that it has noted, of those that need a note.
    */
-  public List<Long> answering(int shard, Stream<CallMessage.Call> updates) {
+  public List<Long> answering(int shard, long wallMs, Stream<CallMessage.Call> updates) {
     List<Note> added =
-        updates.filter(UnjournaledKeys::concern).map(it -> new Note(hashOf(it), KEPT_MS)).toList();
+        updates
+            .filter(UnjournaledKeys::concern)
+            .map(it -> new Note(hashOf(it), KEPT_MS, wallMs))
+            .toList();
     if (!added.isEmpty()) {
       added.forEach(note -> keep(shard, note));
       tellKeepers(shard, new KeyMessage.Keep(shard, added));
@@ -175,7 +207,7 @@ public final class UnjournaledKeys {
   }
 
   private void forget(int shard, List<Long> hashes) {
-    if (notes.get(shard) instanceof Long2LongLinkedOpenHashMap ofShard) {
+    if (notes.get(shard) instanceof Long2ObjectLinkedOpenHashMap<Held> ofShard) {
       count -= ofShard.size();
       hashes.forEach(hash -> ofShard.remove(hash.longValue()));
       count += ofShard.size();
@@ -204,9 +236,31 @@ public final class UnjournaledKeys {
   /** Whether this host, or one that it has {@linkplain #collect asked}, has a note of the key. */
   public boolean include(CallMessage.Call update) {
     return concern(update)
-        && notes.get(update.actor().shard()) instanceof Long2LongLinkedOpenHashMap ofShard
+        && notes.get(update.actor().shard()) instanceof Long2ObjectLinkedOpenHashMap<Held> ofShard
         && !ofShard.isEmpty()
-        && loop.millis() < ofShard.getOrDefault(hashOf(update), Long.MIN_VALUE);
+        && ofShard.get(hashOf(update)) instanceof Held it
+        && loop.millis() < it.endMs();
+  }
+
+  /** Whether {@link #isResent} may hold for any update of a shard. */
+  public boolean anyLeftOverIn(int shard) {
+    return !notes.isEmpty()
+        && notes.get(shard) instanceof Long2ObjectLinkedOpenHashMap<Held> ofShard
+        && !ofShard.isEmpty()
+        && ofShard.get(ofShard.firstLongKey()).endMs() - KEPT_MS
+            < loop.millis() - LEFT_OVER_AFTER_MS;
+  }
+
+  /**
+   * Whether a region took an update after it had answered one with that key. Had the first been in
+   * its journal, it would have known the key, so this one has lost its place.
+   */
+  public boolean isResent(int region, ActorId actor, RecordedUpdate update) {
+    return concern(update.id())
+        && notes.get(actor.shard()) instanceof Long2ObjectLinkedOpenHashMap<Held> ofShard
+        && ofShard.get(hashOf(region, actor, update.id())) instanceof Held it
+        && loop.millis() < it.endMs()
+        && update.wallMs() > it.answeredAtWallMs();
   }
 
   /**
@@ -234,10 +288,15 @@ public final class UnjournaledKeys {
 
   private List<Note> notesOf(int shard) {
     long nowMs = loop.millis();
-    return notes.get(shard) instanceof Long2LongLinkedOpenHashMap ofShard
-        ? ofShard.long2LongEntrySet().stream()
-            .filter(it -> it.getLongValue() > nowMs)
-            .map(it -> new Note(it.getLongKey(), it.getLongValue() - nowMs))
+    return notes.get(shard) instanceof Long2ObjectLinkedOpenHashMap<Held> ofShard
+        ? ofShard.long2ObjectEntrySet().stream()
+            .filter(it -> it.getValue().endMs() > nowMs)
+            .map(
+                it ->
+                    new Note(
+                        it.getLongKey(),
+                        it.getValue().endMs() - nowMs,
+                        it.getValue().answeredAtWallMs()))
             .toList()
         : List.of();
   }
@@ -246,12 +305,13 @@ public final class UnjournaledKeys {
     if (notes.isEmpty()) {
       loop.scheduleMs(TIDY_EVERY_MS, this::tidy);
     }
-    Long2LongLinkedOpenHashMap ofShard =
-        notes.computeIfAbsent(shard, _ -> new Long2LongLinkedOpenHashMap(1));
+    Long2ObjectLinkedOpenHashMap<Held> ofShard =
+        notes.computeIfAbsent(shard, _ -> new Long2ObjectLinkedOpenHashMap<>(1));
     count -= ofShard.size();
-    ofShard.mergeLong(note.hash(), loop.millis() + Math.min(note.leftMs(), KEPT_MS), Math::max);
+    Held held = new Held(loop.millis() + Math.min(note.leftMs(), KEPT_MS), note.answeredAtWallMs());
+    ofShard.merge(note.hash(), held, (old, next) -> next.endMs() > old.endMs() ? next : old);
     if (count + ofShard.size() > MOST_NOTES && ofShard.size() > 1) {
-      ofShard.removeFirstLong();
+      ofShard.removeFirst();
     }
     count += ofShard.size();
   }
@@ -259,8 +319,8 @@ public final class UnjournaledKeys {
   private void tidy() {
     long nowMs = loop.millis();
     count = 0;
-    for (Long2LongLinkedOpenHashMap ofShard : notes.values()) {
-      ofShard.long2LongEntrySet().removeIf(it -> it.getLongValue() <= nowMs);
+    for (Long2ObjectLinkedOpenHashMap<Held> ofShard : notes.values()) {
+      ofShard.values().removeIf(it -> it.endMs() <= nowMs);
       ofShard.trim();
       count += ofShard.size();
     }
@@ -294,19 +354,22 @@ public final class UnjournaledKeys {
     return hosts;
   }
 
-  /** A note holds only for the region that answered. */
   private long hashOf(CallMessage.Call update) {
-    CallId id = update.idOfClient();
+    return hashOf(cluster.region(), update.actor(), update.idOfClient());
+  }
+
+  /** A note holds only for the region that answered. */
+  private static long hashOf(int region, ActorId actor, CallId id) {
     // Nobody can aim at another's stream, which is random, so that needs no costly digest.
     if (!id.named()) {
-      long hash = HashCommon.murmurHash3(id.client() + cluster.region());
-      for (byte b : update.actor().bytes()) {
+      long hash = HashCommon.murmurHash3(id.client() + region);
+      for (byte b : actor.bytes()) {
         hash = HashCommon.mix(hash + b);
       }
       return HashCommon.murmurHash3(hash + id.sequence());
     }
-    Output out = new Output().writeVarLong(cluster.region());
-    update.actor().write(out);
+    Output out = new Output().writeVarLong(region);
+    actor.write(out);
     id.write(out);
     return CallId.digestOf(out.toBytes()).client();
   }

@@ -17,15 +17,16 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 final class LateNotesTest {
   private final TickerCluster ticker = new TickerCluster(1, 3);
   private final World world = ticker.world;
-  private final Request lost = ticker.tick(true);
+  private String key = KEY;
+  private long lastNumber;
+  private Request lost = tick(true);
 
   @Test
-  @ExpectedToFail("N10")
   void theSuccessorWaitsForARegionThatIsFarAway() {
     ticker.cluster.links().delayByMs(150);
     loseWithItsRegion();
     world.runForMs(30_000);
-    overHttp(ticker.tick(false), true);
+    overHttp(tick(false), true);
 
     assertThat(overHttp(lost, true)).isInstanceOf(Answer.Rejected.class);
   }
@@ -35,7 +36,7 @@ final class LateNotesTest {
     loseWithItsRegion();
     SimLinks.Cut partition = part();
     world.runForMs(30_000);
-    assertThat(overHttp(ticker.tick(true), false)).isInstanceOf(Answer.Tentative.class);
+    assertThat(overHttp(tick(true), false)).isInstanceOf(Answer.Tentative.class);
     ticker.cluster.links().remove(partition);
     world.runForMs(5000);
 
@@ -43,17 +44,68 @@ final class LateNotesTest {
   }
 
   @Test
-  @ExpectedToFail("N10")
   void aRepeatInsideThatPartitionKeepsItsPlace() {
     loseWithItsRegion();
     SimLinks.Cut partition = part();
     world.runForMs(30_000);
-    overHttp(ticker.tick(true), false);
+    overHttp(tick(true), false);
     overHttp(lost, false);
     ticker.cluster.links().remove(partition);
     world.runForMs(5000);
 
-    assertThat(ticker.latest(TickerRef.Requests.late(KEY))).isZero();
+    assertThat(ticker.latest(TickerRef.Requests.late(key))).isZero();
+  }
+
+  /** No note can mend its place afterwards, since the near region confirms it at once. */
+  @Test
+  void aSuccessorThatHasTheSequencerItselfWaitsForThatRegionToo() {
+    useAnActorOfTheNearRegion();
+    theSuccessorWaitsForARegionThatIsFarAway();
+  }
+
+  @Test
+  @ExpectedToFail("N10")
+  void aRepeatKeepsItsPlaceIfItsSequencerIsInsideThePartitionToo() {
+    useAnActorOfTheNearRegion();
+    aRepeatInsideThatPartitionKeepsItsPlace();
+  }
+
+  @Test
+  void aFirstAttemptThatWasJournaledIsConfirmedThoughItsNoteIsLeftOver() {
+    ticker.cluster.links().loseBehindCuts();
+    SimLinks.Cut stall = ticker.cutOff(ticker.near.store().process());
+    world.runForMs(5000);
+    assertThat(overHttp(lost, false)).isInstanceOf(Answer.Tentative.class);
+    world.runForMs(500);
+    SimLinks.Cut partition = part();
+    ticker.cluster.links().remove(stall);
+    world.runForMs(10_000);
+    ticker.near.nodes().forEach(SimNode::crash);
+    ticker.near.nodes().forEach(SimNode::start);
+    world.runForMs(30_000);
+    overHttp(lost, false);
+    ticker.cluster.links().remove(partition);
+    world.runForMs(5000);
+
+    assertThat(overHttp(lost, true)).isInstanceOf(Answer.Confirmed.class);
+    assertThat(ticker.latest(TickerRef.Requests.ticks(key))).isOne();
+  }
+
+  private void useAnActorOfTheNearRegion() {
+    key = "near";
+    lost = tick(true);
+    ticker.call(ticker.client, TickerRef.Requests.publish(key, 1));
+    world.runForMs(2000);
+    SimLinks.Cut partition = part();
+    assertThat(overHttp(TickerRef.Requests.publish(key, 2), true))
+        .isInstanceOf(Answer.Confirmed.class);
+    ticker.cluster.links().remove(partition);
+    world.runForMs(2000);
+  }
+
+  private Request tick(boolean keyed) {
+    Request tick = TickerRef.Requests.tick(key, ++lastNumber, new byte[0]);
+    return keyed ? tick.withIdempotencyKey("tick-" + lastNumber) : tick;
   }
 
   private void loseWithItsRegion() {
