@@ -215,6 +215,9 @@ final class ValueHasher {
 
   /** If it has final fields, they say which it is, and the others are such as counters. */
   private long ofObject(Object holder, long path, long place, int depth) {
+    if (nameInService(holder) instanceof String name) {
+      return ofText(name);
+    }
     List<Field> all = fieldsOf(holder.getClass());
     List<Field> fixed =
         all.stream()
@@ -224,6 +227,28 @@ final class ValueHasher {
     addFields(holder, fixed.isEmpty() ? all : fixed, path, place, depth);
     objectDepth--;
     return mix(salt + 8, 0);
+  }
+
+  /**
+   * What a service holds, such as its client, is made anew at each start. So it counts only by its
+   * field, and not even by that unless the service has another like it.
+   */
+  private @Nullable String nameInService(Object held) {
+    return services.keySet().stream()
+        .flatMap(it -> Stream.ofNullable(nameIn(it, held)))
+        .min(String::compareTo)
+        .orElse(null);
+  }
+
+  @SuppressWarnings("ReferenceEquality") // An equal one may be the task's own.
+  private static @Nullable String nameIn(Object service, Object held) {
+    List<Field> alike =
+        fieldsOf(service.getClass()).stream().filter(it -> it.getType().isInstance(held)).toList();
+    return alike.stream()
+        .filter(it -> read(it, service) == held)
+        .map(it -> alike.size() == 1 ? "" : it.getName())
+        .findFirst()
+        .orElse(null);
   }
 
   private void addFields(Object holder, List<Field> which, long path, long place, int depth) {

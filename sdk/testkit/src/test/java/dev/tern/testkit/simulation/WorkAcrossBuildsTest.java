@@ -429,6 +429,18 @@ final class WorkAcrossBuildsTest {
   }
 
   @Test
+  void andMayHoldTheClientOfAService() {
+    String loop =
+        loop(
+            "record Job(Object client, String item) {} Job job = new Job(shop.client(), item);",
+            "job.item()");
+
+    deploy(loop, loop);
+
+    assertEnded();
+  }
+
+  @Test
   void aHelperInALoopMayBeGivenAToken() {
     String work =
         COURIER.formatted("String")

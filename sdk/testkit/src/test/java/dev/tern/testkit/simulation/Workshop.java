@@ -20,6 +20,22 @@ public final class Workshop {
   /** Sets and the token differ with it, as they may after a restart. */
   int starts;
 
+  private Client client = new Client(token());
+
+  /** It is no record, and has the token that it was made with. */
+  public static final class Client {
+    final String token;
+
+    Client(String token) {
+      this.token = token;
+    }
+  }
+
+  public Client client() {
+    client = client.token.equals(token()) ? client : new Client(token());
+    return client;
+  }
+
   public String work(String task, String name, Object... unused) {
     if (away.contains(task + " " + name)) {
       throw new IllegalStateException(name + " is away");
