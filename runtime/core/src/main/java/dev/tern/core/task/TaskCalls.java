@@ -336,7 +336,7 @@ final class TaskCalls {
 
   WorkMark markOf(Callable<?> piece) {
     if (marker == null) {
-      TaskPieces task = TaskPieces.of(attempt.method());
+      TaskPieces task = TaskHooks.piecesOf(attempt.method());
       marker =
           new WorkMarker(
               catalog.valueClasses(), task, log.stream("marks").nextLong(), givenServices);

@@ -9,8 +9,8 @@ import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
+import dev.tern.api.spi.TaskHooks;
 import dev.tern.api.spi.codec.Shape;
-import dev.tern.api.spi.weave.TaskPieces;
 import dev.tern.core.schema.Catalog;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -53,7 +53,7 @@ public final class GuardedType<A> implements ActorType<A> {
     bare.types().stream()
         .<ActorMethod>flatMap(it -> it.methods().stream())
         .filter(it -> it.kind() == ActorMethod.Kind.TASK)
-        .forEach(TaskPieces::of);
+        .forEach(TaskHooks::piecesOf);
     return new Catalog(
         bare.types().stream().<ActorType<?>>map(it -> new GuardedType<>(it, limitMs)).toList(),
         bare.interceptors().stream().map(it -> guard(it, limitMs)).toList(),

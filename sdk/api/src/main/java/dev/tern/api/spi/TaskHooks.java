@@ -1,7 +1,10 @@
 package dev.tern.api.spi;
 
 import dev.tern.api.Tern;
+import dev.tern.api.spi.weave.TaskPieces;
 import dev.tern.api.spi.weave.WorkSite;
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.Type;
 import java.util.Arrays;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -76,6 +79,19 @@ public final class TaskHooks {
   /** Says where a lambda that has just been made was written. */
   public static void noteSite(Object lambda, String site) {
     WorkSite.note(lambda.getClass(), site);
+  }
+
+  /** What the class files say of a task's blocking work. */
+  public static TaskPieces piecesOf(ActorMethod task) {
+    Class<?> actor = task.type().getClass();
+    for (Type implemented : actor.getGenericInterfaces()) {
+      if (implemented instanceof ParameterizedType it
+          && it.getRawType().equals(ActorType.class)
+          && it.getActualTypeArguments()[0] instanceof Class<?> named) {
+        actor = named;
+      }
+    }
+    return TaskPieces.of(actor, task.name());
   }
 
   private static boolean isForeign(CompletableFuture<?> future) {

@@ -3,12 +3,8 @@ package dev.tern.api.spi.weave;
 import static java.lang.constant.ConstantDescs.CD_int;
 import static java.util.stream.Collectors.groupingBy;
 
-import dev.tern.api.spi.ActorMethod;
-import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.weave.CapturedSources.Value;
 import dev.tern.api.spi.weave.TaskWalk.Way;
-import java.lang.reflect.ParameterizedType;
-import java.lang.reflect.Type;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -54,27 +50,17 @@ public final class TaskPieces {
 
   private record Written(String method, int code) {}
 
-  private static final ClassValue<Map<String, TaskPieces>> BY_TYPE =
+  private static final ClassValue<Map<String, TaskPieces>> BY_ACTOR =
       new ClassValue<>() {
         @Override
-        protected Map<String, TaskPieces> computeValue(Class<?> type) {
+        protected Map<String, TaskPieces> computeValue(Class<?> actor) {
           return new ConcurrentHashMap<>();
         }
       };
 
   private final Map<Written, Piece> pieces = new HashMap<>();
 
-  private TaskPieces(Class<?> type, String task) {
-    for (Type implemented : type.getGenericInterfaces()) {
-      if (implemented instanceof ParameterizedType it
-          && it.getRawType().equals(ActorType.class)
-          && it.getActualTypeArguments()[0] instanceof Class<?> actor) {
-        find(actor, task);
-      }
-    }
-  }
-
-  private void find(Class<?> actor, String task) {
+  private TaskPieces(Class<?> actor, String task) {
     TaskWalk walk = new TaskWalk(actor, task);
     String own = WorkSite.withoutPackage(actor.getName()) + "." + task;
     for (List<Way> ways : walk.ways().stream().collect(groupingBy(Way::code)).values()) {
@@ -87,9 +73,8 @@ public final class TaskPieces {
   }
 
   /** The first call for a task reads its class files. */
-  public static TaskPieces of(ActorMethod task) {
-    Class<?> type = task.type().getClass();
-    return BY_TYPE.get(type).computeIfAbsent(task.name(), name -> new TaskPieces(type, name));
+  public static TaskPieces of(Class<?> actor, String task) {
+    return BY_ACTOR.get(actor).computeIfAbsent(task, _ -> new TaskPieces(actor, task));
   }
 
   public Piece at(WorkSite site) {
