@@ -24,6 +24,27 @@ so a node with two paid that twice. [At full size](where-time-goes.md#the-fifth-
 - **A hot shard stays, and the others leave,** as before, but for the spare. Moving the hot shard would make fewer actors cold. It was not tried, since all its calls would wait, and a sequencer may have a long backlog.
 - **Memory follows the shards** (`MemoryShare`). With two loops the working one has 94% of the node's budgets, and with four 91%. One pool that the loops draw on as they need was rejected: a surge at one loop would starve the others.
 
+## Idle actors go along
+
+At first a shard that moved between loops went cold, like any other. But loading and waking the bench's actors saturates a loop, so every node spilled, and was gathered as the measured load began.
+Half of its actors were then cold. At full size a player calls once in 35 s, so for minutes a quarter of all calls would have read the store, by estimate. Any surge would do the same to a user.
+
+| option | verdict |
+| --- | --- |
+| Do not spill while most calls are loads | Waking is a surge of warm calls, and a load that is always cold needs its loops. |
+| Do not gather a loop that holds many actors | A node would stay spread for good after its first surge. |
+| Send the actors as messages, after the move | One could arrive after its actor had been loaded, changed and evicted. |
+| **Leave them in the process's memory, for the next owner to take as it opens** (`IdleActorRelay`) | Kept. Nothing is sent or stored. |
+
+A carried actor stands for one read of the store, and takes the same path from there on. It is what that read would give, because:
+
+- Only actors with no activation and no unconfirmed save are packed. Those may be evicted and read again at any time. An image on which no delta may build, such as a hint, is not used.
+- The taker's epoch must be the very next, so nobody wrote in between.
+- Both fences must bear the same cold start, so the store has lost nothing. PostgreSQL cannot say that, and gets no parcel.
+- The first load of an actor removes it, and every save follows a load.
+
+What is on its way is in no budget. It is kept to a sixth of the giver's room for idle actors, and for 2 s. The simulator's faults now also make a loop seem full, and about one seed in ten carries actors.
+
 ## What went wrong on the way
 
 - A spare had no shard, so it pinged nobody abroad. It would have inherited in a cut without knowing of it, and taken its first echo for the end of an outage. It now pings one host in each region.
@@ -32,6 +53,6 @@ so a node with two paid that twice. [At full size](where-time-goes.md#the-fifth-
 
 ## What it costs
 
-- A surge that one loop cannot carry is late or refused for about 2 s until the spill begins, and for 2 s more until it ends. The shards that move go cold.
+- A surge that one loop cannot carry is late or refused for about 2 s until the spill begins, and for 2 s more until it ends.
 - A limit that is a fixed size for each loop, such as the 32 MiB of calls in hand, now applies to a node's whole load until it spills.
 - A hot actor's loop has a quarter of a two-loop node's memory, where it had half.

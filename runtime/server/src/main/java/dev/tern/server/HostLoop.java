@@ -6,6 +6,7 @@ import dev.tern.core.cluster.NodeBuild;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.host.Host;
 import dev.tern.core.host.HostSettings;
+import dev.tern.core.host.IdleActorRelay;
 import dev.tern.core.schema.Catalog;
 import dev.tern.core.store.Store;
 import dev.tern.server.config.NodeConfig;
@@ -37,9 +38,10 @@ record HostLoop(
       IdentityAgent identity,
       NodeBuild build,
       BooleanSupplier caughtUp,
-      StoreForkGuard forks) {
+      StoreForkGuard forks,
+      IdleActorRelay relay) {
     return endpoint.submit(
-        () -> wire(endpoint, config, catalog, backing, identity, build, caughtUp, forks));
+        () -> wire(endpoint, config, catalog, backing, identity, build, caughtUp, forks, relay));
   }
 
   private static HostLoop wire(
@@ -50,7 +52,8 @@ record HostLoop(
       IdentityAgent identity,
       NodeBuild build,
       BooleanSupplier caughtUp,
-      StoreForkGuard forks) {
+      StoreForkGuard forks,
+      IdleActorRelay relay) {
     StoreAdapters stores =
         StoreAdapters.connect(
             loop,
@@ -85,6 +88,7 @@ record HostLoop(
             .withLeaveS(config.host().leaveS());
     Host host = new Host(loop, loop, store, stores.directory(), membership, catalog, settings);
     host.awaitReplicas(caughtUp);
+    host.carryIdleActorsBy(relay);
     new HeapPressure().watch(loop, bytes -> host.giveUpMemory(bytes / config.host().loops()));
     host.quarantine().setBuildDigest(build.digest());
     // A host that cannot reach the store must not be given shards.

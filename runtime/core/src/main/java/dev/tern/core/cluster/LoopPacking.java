@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
  * Keeps each node's shards on as few of its loops as they need, since each loop with a shard pays
  * for a commit in every beat. A loop <em>spills</em> shards to another of its node when it is full,
  * or has a hot shard, and two are <em>gathered</em> into one when they have long had little to do.
- * No shard leaves its node. See journal/spare-loops.md.
+ * No shard leaves its node, so none goes cold. See journal/spare-loops.md.
  */
 final class LoopPacking {
   private static final Logger LOG = LoggerFactory.getLogger(LoopPacking.class);

@@ -70,6 +70,8 @@ import java.util.function.Consumer;
  * they share.
  */
 public final class Host implements ShardHost {
+  private static final int CARRIED_PART = 6;
+
   private final HostContext context;
   private final CommitMarkGossip marks;
   private final Quarantine quarantine;
@@ -83,6 +85,7 @@ public final class Host implements ShardHost {
   private final HeapRelief relief;
   private final MemoryShare share;
   private final NameRefills refills = new NameRefills();
+  private IdleActorRelay relay = new IdleActorRelay();
 
   public Host(
       Loop loop,
@@ -185,6 +188,11 @@ public final class Host implements ShardHost {
   /** For a node's first host, which is the one that its neighbours tell their marks. */
   public void keepMarksOn(CommitMarkStorage disk) {
     marks.keepOn(disk);
+  }
+
+  /** Gives the host the relay of its node. Call it before the host starts. */
+  public void carryIdleActorsBy(IdleActorRelay ofNode) {
+    relay = ofNode;
   }
 
   /** Asks for no shard that has another owner until the node's replicas have caught up. */
@@ -460,12 +468,25 @@ public final class Host implements ShardHost {
 
   private final class Landlord implements ShardLifecycle.Landlord {
     @Override
-    public OpenShard open(Shard shard, List<Outbox.Sender> senders) {
+    public OpenShard open(Shard shard, Store.Fence fence, List<Outbox.Sender> senders) {
       OpenShard openShard = new OpenShard(shard, catalog, callers.ofActors(), senders);
+      if (relay.take(shard.number(), fence) instanceof IdleActorRelay.Parcel parcel) {
+        openShard.carry(parcel);
+      }
       context.reads().shardOpened();
       quarantine.shardOpened(shard);
       openShard.departIfLeaving(exodus);
       return openShard;
+    }
+
+    /** What is being carried counts in no budget, so it is kept to a small part of them. */
+    @Override
+    public void retiring(OpenShard contents, Store.Fence fence) {
+      int number = contents.shard().number();
+      long roomBytes = context.budgets().idleBytes() / CARRIED_PART - relay.heldBytes();
+      if (roomBytes > 0 && context.cluster().isOnAnotherLoopOfNode(number)) {
+        relay.leave(context.loop(), number, contents.packIdle(fence, roomBytes));
+      }
     }
 
     @Override

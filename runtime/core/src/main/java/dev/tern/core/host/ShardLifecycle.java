@@ -13,6 +13,7 @@ import dev.tern.core.store.Store.Fence;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +38,10 @@ final class ShardLifecycle {
 
   /** What a slot needs from its host. */
   interface Landlord {
-    OpenShard open(Shard shard, List<Outbox.Sender> senders);
+    OpenShard open(Shard shard, Fence fence, List<Outbox.Sender> senders);
+
+    /** Says that a shard is about to be closed in good order, with all its outputs released. */
+    void retiring(OpenShard contents, Fence fence);
 
     /** Says that a shard was closed, perhaps with attempts unanswered. */
     void closed();
@@ -68,6 +72,7 @@ final class ShardLifecycle {
   /** The current epoch, from its fence on; and what lives in it, from its opening on. */
   private @Nullable Shard shard;
 
+  private @Nullable Fence lastFence;
   private @Nullable OpenShard openShard;
 
   /** Those who wait for the current epoch's last commit. */
@@ -156,7 +161,13 @@ final class ShardLifecycle {
     }
     releases.add(released);
     onStopServing.run();
-    last.afterOutputs(() -> close(last));
+    last.afterOutputs(
+        () -> {
+          if (shard == last && openShard != null) {
+            landlord.retiring(openShard, Objects.requireNonNull(lastFence));
+          }
+          close(last);
+        });
     last.schedule(RELEASE_WITHIN_MS, () -> close(last));
   }
 
@@ -200,6 +211,7 @@ final class ShardLifecycle {
     }
     Shard opening = new Shard(context, pipelines, number, fence, this::close);
     shard = opening;
+    lastFence = fence;
     fencedIn = used;
     if (fence.epoch() > 1 && context.leaseMs() > 0) {
       opening.schedule(context.leaseMs(), () -> furnish(opening));
@@ -227,7 +239,7 @@ final class ShardLifecycle {
       opened.clock().noteHandover();
     }
     expectedUntilMs = Long.MIN_VALUE;
-    openShard = landlord.open(opened, senders);
+    openShard = landlord.open(opened, Objects.requireNonNull(lastFence), senders);
     while (serving() != null && !early.isEmpty()) {
       enter(early.remove().turn());
     }
