@@ -55,6 +55,7 @@ final class CarriedActorsTest {
   @Test
   void anActorThatIsAwakeAsItsShardMovesLosesNoUpdate() {
     appendToEach(20, 20_000);
+    world.runForMs(1000);
     node.overwork(4000);
 
     for (long version = 2; version <= 150; version++) {
