@@ -20,7 +20,7 @@ so a node with two paid that twice. [At full size](where-time-goes.md#the-fifth-
 - **A node spills and gathers by itself** (`LoopPacking`), and no shard leaves it, so each loop stays with its node's group. [The rules](../runtime/core/membership.md#spare-loops) use 60% and 50%.
   They were reasoned from [how punctual a busy loop is](moving-on-demand.md), and not tuned. Gathering is needed because loading, a failover or code that is not yet compiled can fill a loop for a while.
 - **Levelling does not fill a node that has spilled** from one that still has a spare. Otherwise the first node to spill would draw shards of other groups.
-- **Spares are the heirs.** A working loop then keeps its one group, and its calls do not wait behind the loading. What a spare inherits is weighed with its node's working loop, so that it does not look like a light host.
+- **Spares are the first heirs,** and there are as many heirs as before. So from 13 nodes of two loops on, a working loop keeps its one group through a failover. What a spare inherits is weighed with its node's working loop, so that it does not look like a light host.
 - **A hot shard stays, and the others leave,** as before, but for the spare. Moving the hot shard would make fewer actors cold. It was not tried, since all its calls would wait, and a sequencer may have a long backlog.
 - **Memory follows the shards** (`MemoryShare`). With two loops the working one has 94% of the node's budgets, and with four 91%. One pool that the loops draw on as they need was rejected: a surge at one loop would starve the others.
 
@@ -49,6 +49,7 @@ What is on its way is in no budget. It is kept to a sixth of the giver's room fo
 
 - A spare had no shard, so it pinged nobody abroad. It would have inherited in a cut without knowing of it, and taken its first echo for the end of an outage. It now pings one host in each region.
   Pinging its node's counterpart took the working loops of large regions past the 65 messages a second that `GrowthTest` allows, so it pings that node's spare.
+- At first only spares inherited. With three nodes that halved the heirs, and in one pair of runs of `failover.toml` the longest wait in a pause was 1,802 ms against 1,425.
 - With spares among the heirs the median heir was empty, and a node that had just returned inherited a third of the orphans. An heir is now known to have room for a working loop's load.
 
 ## What it costs

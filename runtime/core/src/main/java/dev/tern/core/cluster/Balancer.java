@@ -122,7 +122,7 @@ final class Balancer {
     if (!orphans.isEmpty()) {
       boolean anySpare = loops.working().size() < hosts.size();
       double room = anySpare ? scales.load(median(scales.poolLightestFirst())) : 0;
-      spread(heirs, orphans, heirsOf(heirs, loops, orphans), room);
+      spread(heirs, orphans, room);
     }
   }
 
@@ -132,26 +132,6 @@ final class Balancer {
 
   private static int lightestOnNodeOf(HostLoads scales, int host) {
     return scales.onNodeOf(host).boxed().min(Comparator.comparingDouble(scales::load)).orElse(host);
-  }
-
-  /**
-   * The lightest few loops. A working loop leaves its part to its node's spare, unless it would
-   * still be the lighter.
-   */
-  private static List<Integer> heirsOf(
-      HostLoads scales, WorkingLoops loops, List<Integer> orphans) {
-    double left = orphans.stream().mapToDouble(scales::weight).sum();
-    int wanted = (int) Math.ceil(HEIRS_PER_HOST * left / scales.mean());
-    List<Integer> lightest =
-        scales.poolLightestFirst().stream().limit(Math.min(wanted, orphans.size())).toList();
-    double level = (left + lightest.stream().mapToDouble(scales::load).sum()) / lightest.size();
-    return lightest.stream()
-        .filter(
-            heir ->
-                scales.load(heir) <= level
-                    || !loops.isSpare(scales.address(lightestOnNodeOf(scales, heir)))
-                    || lightestOnNodeOf(scales, heir) == heir)
-        .toList();
   }
 
   private static int median(List<Integer> lightestFirst) {
@@ -197,15 +177,17 @@ final class Balancer {
   }
 
   /**
-   * Gives each heir one stretch of the orphans. Calls wait for the heir that has the most actors to
-   * load, so the stretches are equal, unless that leaves the heavier heirs too far above the level.
-   * A host that has just returned is light, and the slowest of all.
+   * Gives each of the lightest few loops one stretch of the orphans. Calls wait for the heir that
+   * has the most actors to load, so the stretches are equal, unless that leaves the heavier heirs
+   * too far above the level. A host that has just returned is light, and the slowest of all.
    *
    * @param room the load that any heir is known to have room for
    */
-  private static void spread(
-      HostLoads scales, List<Integer> orphans, List<Integer> heirs, double room) {
+  private static void spread(HostLoads scales, List<Integer> orphans, double room) {
     double left = orphans.stream().mapToDouble(scales::weight).sum();
+    List<Integer> pool = scales.poolLightestFirst();
+    int wanted = (int) Math.ceil(HEIRS_PER_HOST * left / scales.mean());
+    List<Integer> heirs = pool.subList(0, Math.min(wanted, Math.min(pool.size(), orphans.size())));
     double total = left + heirs.stream().mapToDouble(scales::load).sum();
     // A few empty hosts would pull the mean so low that the others took nothing.
     double usual = Math.max(total / heirs.size(), scales.load(median(heirs)));
@@ -216,7 +198,7 @@ final class Balancer {
       int others = heirs.size() - i - 1;
       double loadBefore = scales.load(heir);
       double wantedLoad = Math.max(loadBefore + left / (others + 1), total - others * ceiling);
-      double level = Math.min(total / (others + 1), wantedLoad);
+      double level = Math.min(Math.max(total / (others + 1), (1 + HEIR_BAND) * room), wantedLoad);
       while (next < orphans.size()
           && (i == heirs.size() - 1
               || scales.load(heir) + scales.weight(orphans.get(next)) / 2 <= level)) {

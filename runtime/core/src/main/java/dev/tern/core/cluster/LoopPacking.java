@@ -38,6 +38,9 @@ final class LoopPacking {
 
   private static final long LONGEST_SPARSE_MS = 960_000;
 
+  /** Nothing waits for it, and copying many shards' idle actors at once would make calls late. */
+  private static final int ROUNDS_TO_GATHER = 32;
+
   private record Move(int shard, Address from, Address to) {}
 
   private final Function<Address, HostCondition> conditions;
@@ -109,6 +112,7 @@ final class LoopPacking {
   private static final class Node {
     private final Queue<Move> plan = new ArrayDeque<>();
     private final Map<Address, Integer> overwork = new HashMap<>();
+    private int mostMovesARound;
     private long sparseSinceMs;
     private long leastSparseMs = SPARSE_MS;
     private long gatheredAtMs = MembershipTimeouts.NEVER;
@@ -157,6 +161,7 @@ final class LoopPacking {
         LOG.info(
             "{} is {}% busy, and spills {} shards to other loops of its node",
             giver.host, giver.busyPercent(), plan.size());
+        mostMovesARound = plan.size();
         boolean soon = nowMs - gatheredAtMs < 4 * leastSparseMs;
         leastSparseMs = soon ? Math.min(2 * leastSparseMs, LONGEST_SPARSE_MS) : SPARSE_MS;
       }
@@ -187,6 +192,7 @@ final class LoopPacking {
         sparseSinceMs = nowMs;
       } else if (nowMs - sparseSinceMs >= leastSparseMs) {
         gatheredAtMs = nowMs;
+        mostMovesARound = Math.ceilDiv(lightest.getFirst().shards.size(), ROUNDS_TO_GATHER);
         Share giver = lightest.getFirst();
         Address taker = lightest.getLast().host;
         LOG.info("{} has little to do, and gives its shards to {}", giver.host, taker);
@@ -204,7 +210,11 @@ final class LoopPacking {
       double mostPerS = loops.stream().mapToDouble(it -> it.workPerS).max().orElse(0);
       for (Share taker : loops) {
         double leftPerS = taker.condition.headroom().nextPerS(mostPerS);
-        for (Move move : plan.stream().filter(it -> it.to().equals(taker.host)).toList()) {
+        for (Move move :
+            plan.stream()
+                .filter(it -> it.to().equals(taker.host))
+                .limit(mostMovesARound)
+                .toList()) {
           if (leftPerS <= 0) {
             break;
           }

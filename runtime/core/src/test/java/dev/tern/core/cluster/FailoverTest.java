@@ -51,7 +51,9 @@ final class FailoverTest {
     assertThat(without(nodes, follower))
         .allMatch(node -> node.shards().size() < 520)
         .flatMap(node -> node.hosts)
-        .allMatch(host -> host.runs() == 1);
+        .allMatch(host -> host.runs() <= 2);
+    assertThat(without(nodes, follower))
+        .allSatisfy(node -> assertThat(node.hosts.getLast().shards()).hasSizeBetween(84, 87));
   }
 
   @RepeatedTest(SEEDS)

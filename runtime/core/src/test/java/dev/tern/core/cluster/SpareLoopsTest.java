@@ -78,7 +78,7 @@ final class SpareLoopsTest {
 
     load(_ -> 40);
 
-    world.within(90_000, () -> nodes.stream().allMatch(it -> inUse(it).equals(List.of(256))));
+    world.within(120_000, () -> nodes.stream().allMatch(it -> inUse(it).equals(List.of(256))));
     assertNoShardLeftItsNode();
   }
 
@@ -107,9 +107,9 @@ final class SpareLoopsTest {
   }
 
   @Test
-  void aLostNodesShardsAreSharedAmongTheSparesAndStayThere() {
+  void aLostNodesShardsAreSharedAmongWorkingAndSpareLoopsAndStayThere() {
     serve(4, 2);
-    load(_ -> 50);
+    load(_ -> 46);
     world.run(10_000);
     List<Node> heirs = nodes.subList(0, 3);
 
@@ -117,12 +117,24 @@ final class SpareLoopsTest {
     world.within(500, () -> World.serveAll(heirs));
     world.run(120_000);
 
-    assertThat(heirs).allSatisfy(it -> assertThat(it.hosts.get(1).shards()).hasSizeBetween(84, 87));
+    assertThat(heirs).allSatisfy(it -> assertThat(it.hosts.get(1).shards()).hasSizeBetween(41, 44));
     assertThat(store.fences()).isEqualTo(Limits.SHARDS + 256);
   }
 
   @Test
-  void andGoBackWhenItReturnsThoughOthersHaveSpilled() {
+  void inALargeRegionOnlySparesInherit() {
+    serve(16, 2);
+    List<Node> heirs = nodes.subList(0, 15);
+
+    nodes.getLast().kill();
+    world.within(500, () -> World.serveAll(heirs));
+
+    assertThat(heirs).allMatch(it -> it.first().shards().size() == 64);
+    assertThat(heirs).allMatch(it -> it.hosts.getLast().shards().size() <= 7);
+  }
+
+  @Test
+  void lostShardsGoBackWhenTheirNodeReturnsThoughOthersHaveSpilled() {
     serve(4, 2);
     IntToLongFunction work = shard -> shard < 512 ? 65 : 55;
     load(work);
