@@ -113,15 +113,14 @@ final class Balancer {
     // In a stretch, a hot shard would fit no heir, and leave all that follow it to the last one.
     for (int shard : orphans.stream().filter(heirs::hot).toList()) {
       // Not the lightest node, which may have just returned.
-      int beside = hosts.indexOf(scales.address(median(scales.poolLightestFirst())));
-      heirs.lend(shard, lightestOnNodeOf(heirs, beside));
+      heirs.lend(shard, lightestOnNodeOf(heirs, usual(scales, hosts)));
       orphans.removeIf(it -> it == shard);
       scales = weighForHeirs(layout, workingLoops(layout, hosts));
       heirs = weighForHeirs(layout, WorkingLoops.all(hosts));
     }
     if (!orphans.isEmpty()) {
       boolean anySpare = loops.working().size() < hosts.size();
-      double room = anySpare ? scales.load(median(scales.poolLightestFirst())) : 0;
+      double room = anySpare ? heirs.load(usual(scales, hosts)) : 0;
       spread(heirs, orphans, room);
     }
   }
@@ -132,6 +131,11 @@ final class Balancer {
 
   private static int lightestOnNodeOf(HostLoads scales, int host) {
     return scales.onNodeOf(host).boxed().min(Comparator.comparingDouble(scales::load)).orElse(host);
+  }
+
+  /** The working loop with the median load, as a position among all loops. */
+  private static int usual(HostLoads working, List<Address> hosts) {
+    return hosts.indexOf(working.address(median(working.poolLightestFirst())));
   }
 
   private static int median(List<Integer> lightestFirst) {

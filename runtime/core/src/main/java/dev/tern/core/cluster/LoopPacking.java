@@ -41,6 +41,9 @@ final class LoopPacking {
   /** Nothing waits for it, and copying many shards' idle actors at once would make calls late. */
   private static final int ROUNDS_TO_GATHER = 32;
 
+  /** A node that does less has too few calls for that to matter. */
+  private static final int QUIET_PER_S = 50;
+
   private record Move(int shard, Address from, Address to) {}
 
   private final Function<Address, HostCondition> conditions;
@@ -112,6 +115,7 @@ final class LoopPacking {
   private static final class Node {
     private final Queue<Move> plan = new ArrayDeque<>();
     private final Map<Address, Integer> overwork = new HashMap<>();
+    private boolean gathering;
     private int mostMovesARound;
     private long sparseSinceMs;
     private long leastSparseMs = SPARSE_MS;
@@ -126,7 +130,12 @@ final class LoopPacking {
           move ->
               !move.from().equals(layout.owner(move.shard()))
                   || loops.stream().noneMatch(it -> it.host.equals(move.to())));
+      if (gathering
+          && loops.stream().anyMatch(it -> !it.hasHot && it.busyPercent() >= FULL_PERCENT)) {
+        plan.clear();
+      }
       if (plan.isEmpty()) {
+        gathering = false;
         loops.forEach(loop -> spillIfDue(scales, loop, loops, nowMs));
       }
       if (plan.isEmpty()) {
@@ -191,8 +200,11 @@ final class LoopPacking {
           || lightest.stream().mapToInt(Share::busyPercent).sum() >= SPARSE_PERCENT) {
         sparseSinceMs = nowMs;
       } else if (nowMs - sparseSinceMs >= leastSparseMs) {
+        gathering = true;
         gatheredAtMs = nowMs;
-        mostMovesARound = Math.ceilDiv(lightest.getFirst().shards.size(), ROUNDS_TO_GATHER);
+        boolean quiet = loops.stream().mapToDouble(it -> it.workPerS).sum() < QUIET_PER_S;
+        mostMovesARound =
+            Math.ceilDiv(lightest.getFirst().shards.size(), quiet ? 1 : ROUNDS_TO_GATHER);
         Share giver = lightest.getFirst();
         Address taker = lightest.getLast().host;
         LOG.info("{} has little to do, and gives its shards to {}", giver.host, taker);
