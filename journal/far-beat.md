@@ -10,7 +10,7 @@ With a group for each node, rounds of replication took about 45% of a busy node'
 While calls keep coming, a host with distant replicas takes the beat halfway between its two intervals, which is 6 ms. Otherwise it takes 3 ms, and a lone caller waits for neither.
 Every other short beat falls on a long one, so loops that disagree still share rounds. A beat of 4.5 ms would not, and is left out.
 
-- **Callers who wait for their answers** are told as before, by whether calls arrive during a commit. Between machines a commit may be confirmed just after the next has left, so the outputs of all later commits count, and not only those of the open one.
+- **Callers who wait for their answers** are told as before, by whether calls arrive during a commit. Between machines a commit may be confirmed just after the next has left, so there the outputs of all later commits count, and not only those of the open one.
   That is not enough. Callers who began at different beats overlap for good, and four of them made a quarter fewer calls in a test. So a loop also needs 1,500 outputs a second, which is about 1,700 of the peak's calls, and leaves the long beat below 1,000.
   A larger crowd of waiting callers still gets it, and may then make a quarter fewer calls.
 - **`BeatLateness` has a second rule.** It estimates the share of calls that 6 ms makes late and 3 ms would not, with the caller as far away as the replicas. That may be 2%, and four times the share that is late on either beat.

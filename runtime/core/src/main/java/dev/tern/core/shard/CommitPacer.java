@@ -148,8 +148,12 @@ final class CommitPacer {
     }
   }
 
-  /** Notes how many outputs later commits had when one that carried so many was confirmed. */
-  void gathered(int earlyOutputs, int carriedOutputs) {
+  /**
+   * Notes how many outputs the open commit had, and those in flight, when one that carried so many
+   * was confirmed. A commit outlasts the beat as a rule only where the replicas are distant.
+   */
+  void gathered(int openOutputs, int outputsInFlight, int carriedOutputs) {
+    int earlyOutputs = openOutputs + (distant ? outputsInFlight : 0);
     meanEarlyOutputs += (earlyOutputs - meanEarlyOutputs) * AWAKE_ONE_IN / 64;
     meanOutputs += (carriedOutputs - meanOutputs) * AWAKE_ONE_IN / 64;
     // Few calls come during a very quick commit, however they are sent.

@@ -405,7 +405,7 @@ public final class CommitPipeline {
       if (cadence.staysAwakeAfter(flight.sealedNanos)) {
         int carried = flight.gate.size();
         // After the calls that this turn has read.
-        host.loop().schedule(0, () -> cadence.gathered(unconfirmedOutputs(), carried));
+        host.loop().schedule(0, () -> cadence.gathered(gate.size(), outputsInFlight(), carried));
       }
       // Quick to fall and slow to rise, so that one hiccup does not slow the commits after it.
       typicalNanos = Math.min(tookNanos, typicalNanos + typicalNanos / 4 + 100_000);
@@ -428,8 +428,8 @@ public final class CommitPipeline {
     flight.gate.open();
   }
 
-  private int unconfirmedOutputs() {
-    return gate.size() + flights.stream().mapToInt(it -> it.gate.size()).sum();
+  private int outputsInFlight() {
+    return flights.stream().mapToInt(it -> it.gate.size()).sum();
   }
 
   /** A miscount ends the epochs of the shards that were counted, and the lane goes on. */
