@@ -11,6 +11,9 @@ package dev.tern.core.copy;
  * failover or a handover is forgiven, and that runs out as fast as throttling would work it off. A
  * drain that is ahead of that refuses nothing, however unevenly its verdicts come.
  *
+ * <p>A surge adds nothing to the age of the oldest update. So while age is forgiven, a backlog also
+ * counts as being as old as it would have taken to gather at the rate of the cut.
+ *
  * <p>Nor does age that comes of a slow store or standby, the sequencer's or the region's own. A
  * backlog may be older by several of its commits, and is still bounded if the store never recovers.
  */
@@ -48,13 +51,17 @@ final class BacklogThrottle {
   private boolean interrupted;
   private long forgivenUntilMs = Long.MIN_VALUE / 2;
 
+  /** When the last interruption ended, and how long its backlog had taken for each update. */
+  private long resumedAtMs;
+
+  private double msAnUpdate;
   private long earned;
 
   boolean refuses(long waitingUpdates, long waitedMs, long nowMs) {
     return oldWhenHeard
         && earned < PRICE
         && waitingUpdates > LEAST_UPDATES
-        && old(waitedMs, nowMs)
+        && old(waitingUpdates, waitedMs, nowMs)
         && nowMs - heardAtMs < SILENCE_MS;
   }
 
@@ -67,16 +74,19 @@ final class BacklogThrottle {
     earned = Math.max(0, earned - PRICE);
   }
 
-  /** Nothing is saved up while the backlog is young. */
-  void resolved(long updates, long waitedMs, long nowMs) {
-    earned = (old(waitedMs, nowMs) ? earned : 0) + EARNINGS * updates;
-    sequencerAtWork(waitedMs, nowMs);
+  /** Nothing is saved up while the backlog is young. The updates are still among the waiting. */
+  void resolved(long updates, long waitingUpdates, long waitedMs, long nowMs) {
+    earned = (old(waitingUpdates, waitedMs, nowMs) ? earned : 0) + EARNINGS * updates;
+    sequencerAtWork(waitingUpdates, waitedMs, nowMs);
   }
 
-  void sequencerAtWork(long waitedMs, long nowMs) {
+  void sequencerAtWork(long waitingUpdates, long waitedMs, long nowMs) {
+    msAnUpdate = forgivenMs(nowMs) == 0 ? 0 : msAnUpdate;
     long silentMs = Math.min(waitedMs, nowMs - heardAtMs);
     if (interrupted) {
       forgive(waitedMs, nowMs);
+      resumedAtMs = nowMs;
+      msAnUpdate = waitedMs / Math.max(1.0, waitingUpdates);
     } else if (silentMs > INTERRUPTION_MS && !oldWhenHeard) {
       // Only its own length, or an overloaded sequencer's stalls would excuse a backlog for ever.
       forgive(Math.min(waitedMs, Math.max(OLD_MS, forgivenMs(nowMs)) + silentMs), nowMs);
@@ -85,7 +95,7 @@ final class BacklogThrottle {
     }
     interrupted = false;
     heardAtMs = nowMs;
-    oldWhenHeard = old(waitedMs, nowMs);
+    oldWhenHeard = old(waitingUpdates, waitedMs, nowMs);
   }
 
   /** Notes how long the commits of a store take. */
@@ -94,9 +104,12 @@ final class BacklogThrottle {
     excusedUntilMs = Math.max(excusedUntilMs, nowMs + EXCUSE_LASTS * excusedMs);
   }
 
-  private boolean old(long waitedMs, long nowMs) {
-    long excusedMs = Math.max(0, excusedUntilMs - nowMs) / EXCUSE_LASTS;
-    return waitedMs > OLD_MS + excusedMs + forgivenMs(nowMs);
+  private boolean old(long waitingUpdates, long waitedMs, long nowMs) {
+    long usualMs = OLD_MS + Math.max(0, excusedUntilMs - nowMs) / EXCUSE_LASTS;
+    long mostMs = usualMs + forgivenMs(nowMs);
+    return waitedMs > mostMs
+        || (Math.min(waitedMs, nowMs - resumedAtMs) > usualMs
+            && waitingUpdates * msAnUpdate > mostMs);
   }
 
   private void forgive(long ageMs, long nowMs) {

@@ -12,6 +12,7 @@ import dev.tern.core.call.UpdateReceipt;
 import dev.tern.core.directory.ClaimPosition;
 import dev.tern.core.directory.Location;
 import dev.tern.core.link.ShardMessage.Ahead;
+import dev.tern.core.link.ShardMessage.AtWork;
 import dev.tern.core.link.ShardMessage.Glimpse;
 import dev.tern.core.link.ShardMessage.Push;
 import dev.tern.core.link.ShardMessage.Received;
@@ -335,6 +336,7 @@ public final class Copy extends Activation {
         journal.sequencerAtWork();
         pushed.addVerdicts(it.verdicts());
       }
+      case AtWork it -> journal.take(it);
       case Results it -> results.store(it, pushed.decided(), journal.closedThrough());
       case Received it -> journal.take(it);
       case Push it -> {

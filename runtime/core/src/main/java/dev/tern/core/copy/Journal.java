@@ -7,6 +7,7 @@ import dev.tern.core.ActorId;
 import dev.tern.core.Check;
 import dev.tern.core.activation.Activation;
 import dev.tern.core.call.LackOfTime;
+import dev.tern.core.link.ShardMessage.AtWork;
 import dev.tern.core.link.ShardMessage.Push;
 import dev.tern.core.link.ShardMessage.Received;
 import dev.tern.core.sequencer.UpdateBatch;
@@ -153,7 +154,7 @@ final class Journal {
 
   /** Notes that the sequencer is ordering, though no verdict has come of that yet. */
   void sequencerAtWork() {
-    throttle.sequencerAtWork(waitedMs(), shard.host().loop().millis());
+    throttle.sequencerAtWork(accepted - resolved, waitedMs(), shard.host().loop().millis());
   }
 
   /** How long the oldest unresolved batch has been with this host. */
@@ -294,6 +295,11 @@ final class Journal {
     }
   }
 
+  void take(AtWork news) {
+    throttle.storeLags(news.storeLagMs(), shard.host().loop().millis());
+    sequencerAtWork();
+  }
+
   void take(Received news) {
     throttle.storeLags(news.storeLagMs(), shard.host().loop().millis());
     sender.take(news);
@@ -306,7 +312,8 @@ final class Journal {
     }
     Check.that(position > resolved, "an update lost its verdict");
     shard.host().stats().addBacklog(resolved - position);
-    throttle.resolved(position - resolved, waitedMs(), shard.host().loop().millis());
+    throttle.resolved(
+        position - resolved, accepted - resolved, waitedMs(), shard.host().loop().millis());
     resolved = position;
     for (; oldest != null && oldest.last <= position; oldest = oldest.next) {
       if (oldest.last > trimmed) {

@@ -23,6 +23,7 @@ public sealed interface ShardMessage {
         || this instanceof AskKeys
         || this instanceof Locate
         || this instanceof Received
+        || this instanceof AtWork
         || this instanceof Unused
         || this instanceof LastClaim
         || this instanceof Results;
@@ -304,11 +305,16 @@ public sealed interface ShardMessage {
     public static final long NO_BASE = -1;
   }
 
-  /**
-   * Confirmed pages of verdicts that are too many for one message. Their {@link Push} follows. One
-   * with no pages says only that the sequencer is at work, and that its store answers.
-   */
+  /** Confirmed pages of verdicts that are too many for one message. Their {@link Push} follows. */
   record Ahead(ActorId actor, List<byte[]> verdicts) implements ToCopy {}
+
+  /**
+   * Says only that verdicts are to come, since the sequencer is at work and its store answers. It
+   * tells no order, so it waits for no standby.
+   *
+   * @param storeLagMs how long the sequencer's commits take at present
+   */
+  record AtWork(ActorId actor, long storeLagMs) implements ToCopy {}
 
   /**
    * A page of verdicts that may yet be taken back, for the copy to store and tell nobody. If they

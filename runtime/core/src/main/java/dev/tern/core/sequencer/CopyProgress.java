@@ -47,6 +47,9 @@ final class CopyProgress {
 
   int redirectedRound;
 
+  /** When it was last sent a {@link WorkSignal} for the gate's sake. */
+  long signalledAtMs = Long.MIN_VALUE;
+
   /** Decides whose batch is next; see {@link FairBatchScheduler}. */
   long servedUpdates;
 

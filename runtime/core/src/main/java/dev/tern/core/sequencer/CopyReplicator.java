@@ -8,7 +8,6 @@ import dev.tern.core.activation.SavePacer;
 import dev.tern.core.activation.WakeConditions;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.link.KeyNews;
-import dev.tern.core.link.ShardMessage.Ahead;
 import dev.tern.core.link.ShardMessage.AskKeys;
 import dev.tern.core.link.ShardMessage.Cached;
 import dev.tern.core.link.ShardMessage.Push;
@@ -139,6 +138,7 @@ public final class CopyReplicator {
     if (!shard.reaches(follower.region)) {
       return;
     }
+    WorkSignal.whileAtGate(shard, id, follower);
     if (queue.isEmpty() && queue.isOverdue(nowMs) && !follower.catchingUp) {
       follower.asking = true;
       if (writer.unacknowledgedBytes(follower) <= LinkFlow.REPEATED_BYTES) {
@@ -366,13 +366,7 @@ public final class CopyReplicator {
 
   /** Tells each copy that has updates waiting for their turn that the sequencer is at work. */
   void signalWork() {
-    for (CopyProgress follower : followers) {
-      if (follower.received > follower.position
-          && follower.position + 1 < follower.awaitsBuildAt
-          && shard.reaches(follower.region)) {
-        shard.afterCommit(() -> shard.send(follower.region, new Ahead(id, List.of())));
-      }
-    }
+    followers.forEach(follower -> WorkSignal.whileOrdering(shard, id, follower));
   }
 
   /** Whether the last push to any copy that still follows was heavy. */

@@ -147,8 +147,10 @@ public final class ShardExit {
       ShardMessage bare = new ShardMessage.Forward(it.call(), Location.UNKNOWN);
       return sendAtOnce(region, CommitStamp.NONE, bare);
     }
-    if (restsOnNothing && message instanceof ShardMessage.Pull && fenceIsShippedLate()) {
-      // It names a generation that another region has had, which no promotion here takes back.
+    if (restsOnNothing
+        && (message instanceof ShardMessage.Pull || message instanceof ShardMessage.AtWork)
+        && fenceIsShippedLate()) {
+      // A pull names a generation that another region has had, which no promotion here takes back.
       return sendAtOnce(region, CommitStamp.NONE, message);
     }
     return (restsOnNothing && mayLeaveAtOnce())
@@ -185,6 +187,7 @@ public final class ShardExit {
   private boolean tellsOrder(ShardMessage message) {
     return message instanceof ShardMessage.AboutActor about
         && standby.orderMustSurvive(about.actor())
+        && !(message instanceof ShardMessage.AtWork)
         && (message instanceof ShardMessage.ToCopy || message instanceof ShardMessage.Glimpse);
   }
 

@@ -22,6 +22,9 @@ final class StoredWatch {
   /** Longer than a standby takes that keeps up, and shorter than it takes to turn to the spare. */
   private static final int ASK_EACH_AFTER_MS = 400;
 
+  /** A group that lags by more is catching up, and may have the link while another waits. */
+  private static final int FAR_BEHIND_MS = 3000;
+
   private static final int ASK_AGAIN_MS = 20;
   private static final long NEVER = Long.MAX_VALUE;
 
@@ -82,7 +85,8 @@ final class StoredWatch {
   }
 
   /**
-   * Whether more has been stored within so long, of a group that the oldest thing wanted lacked.
+   * Whether more has been stored within so long, of a group that the oldest thing wanted lacked, or
+   * one that is far behind has advanced.
    */
   boolean advancedWithin(long ms) {
     return advancedAtMs > loop.millis() - ms;
@@ -140,7 +144,15 @@ final class StoredWatch {
       shipping.progress(
           group,
           stored,
-          result -> askAgain(heard(result).position(group) > known, () -> polling.clear(group)));
+          result -> {
+            boolean more = heard(result).position(group) > known;
+            if (result instanceof Result.Ok<ShippingProgress>(ShippingProgress it)
+                && it.lagMs() > FAR_BEHIND_MS
+                && (more || it.takingRun())) {
+              advancedAtMs = loop.millis();
+            }
+            askAgain(more, () -> polling.clear(group));
+          });
     }
   }
 

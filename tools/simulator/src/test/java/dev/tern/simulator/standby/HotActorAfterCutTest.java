@@ -13,6 +13,7 @@ import dev.tern.core.directory.Topology;
 import dev.tern.core.schema.Catalog;
 import dev.tern.core.shard.HostThresholds;
 import dev.tern.core.standby.StandbyHeader;
+import dev.tern.core.store.DiskRoom;
 import dev.tern.testkit.backlog.ChronicleRef;
 import dev.tern.testkit.backlog.ChronicleType;
 import dev.tern.testkit.backlog.KnapsackRef;
@@ -44,11 +45,14 @@ import org.junit.jupiter.params.provider.MethodSource;
 class HotActorAfterCutTest {
   private static final int LINK_BYTES_A_MS = 2000;
   private static final int STEP_MS = 40;
-  private static final int HOT_BYTES = 20_000;
 
   static LongStream seeds() {
     long first = Long.getLong("tern.firstSeed", 1);
     return LongStream.range(first, first + Long.getLong("tern.seeds", 4));
+  }
+
+  static LongStream fewSeeds() {
+    return seeds().filter(it -> it % 4 == 1);
   }
 
   @ParameterizedTest
@@ -96,6 +100,42 @@ class HotActorAfterCutTest {
     game.requirePlayersOfAPrefix();
   }
 
+  /** The home writes so much that lasts that its gate stays shut long after the heal. */
+  @ParameterizedTest
+  @MethodSource("fewSeeds")
+  void theBacklogStopsGrowingWhileAHolderAdvances(long seed) {
+    Game game = new Game(seed);
+    game.hotBytes = 0;
+    game.playerBytes = 160_000;
+    game.cutFor(game.random.nextInt(30_000, 40_000));
+    game.holders().forEach(it -> it.narrowTo(LINK_BYTES_A_MS / 2));
+    game.sites.machinesOf(game.sites.planOf(game.home).spare()).store().leaveRoom(DiskRoom.SHORT);
+    game.playerBytes = 0;
+
+    game.play(25_000);
+    int most = game.waiting;
+    game.play(10_000);
+
+    assertThat(game.lastTagDecided).isLessThan(game.firstTagOfCut);
+    assertThat(game.waiting).isLessThan(most + 10);
+    game.playUntil(() -> game.waiting < 100, 120_000);
+    assertThat(game.waiting).isLessThan(100);
+  }
+
+  @ParameterizedTest
+  @MethodSource("fewSeeds")
+  void holdersThatTakeNothingHaveNoUpdateRefused(long seed) {
+    Game game = new Game(seed);
+    game.hotBytes = 0;
+    game.cutFor(15_000);
+    game.far.forEach(it -> it.store().leaveRoom(DiskRoom.SHORT));
+
+    game.play(40_000);
+
+    assertThat(game.waiting).isGreaterThan(2000);
+    assertThat(game.refused).isZero();
+  }
+
   /** One seed's cluster and load. */
   private static final class Game {
     final SplittableRandom random;
@@ -106,6 +146,7 @@ class HotActorAfterCutTest {
     final Map<Integer, Integer> placesToldAbroad = new HashMap<>();
     final List<Request> players = new ArrayList<>();
     final String key;
+    int hotBytes = 20_000;
     int playerBytes;
     long liveBytes;
     int waiting;
@@ -155,7 +196,7 @@ class HotActorAfterCutTest {
       long beganMs = world.millis();
       while (!done.getAsBoolean() && world.millis() - beganMs < mostMs) {
         for (int i = 0; i < 2; i++) {
-          call(home, ChronicleRef.Requests.enter(key, tags++, noise(HOT_BYTES)));
+          call(home, ChronicleRef.Requests.enter(key, tags++, noise(hotBytes)));
         }
         far.forEach(this::enterFrom);
         if (steps++ % 3 == 0) {
@@ -195,7 +236,7 @@ class HotActorAfterCutTest {
       assertThat(versions.stream().map(it -> it == 0).toList()).isSorted();
     }
 
-    private List<SimGuestStore> holders() {
+    List<SimGuestStore> holders() {
       Topology.Region entry = home.entry().orElseThrow();
       return Stream.of(entry.standby().region(), entry.standby().spare())
           .map(it -> requireNonNull(sites.standbys.guestStore(entry, it)))
