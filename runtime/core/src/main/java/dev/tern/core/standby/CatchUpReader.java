@@ -4,6 +4,8 @@ import dev.tern.core.port.Loop;
 import dev.tern.core.store.LogVector;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Prunes the log that a standby lacks while it is away or far behind, and makes a {@link PrunedRun}
@@ -15,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * log is sent as it is, so no two groups wait for each other.
  */
 final class CatchUpReader {
+  private static final Logger LOG = LoggerFactory.getLogger(CatchUpReader.class);
+  private static final int LOGGED_BYTES = 64 << 20;
+
   /** A holder that is less behind has too little to gain. */
   private static final int BEHIND_MS = 1000;
 
@@ -44,6 +49,9 @@ final class CatchUpReader {
     long passedBytes;
 
     boolean reading;
+
+    /** Whether the log no longer has what follows. */
+    boolean stuck;
 
     /** Whether the feed has had room for it. It then takes on no needs that are not stored. */
     boolean wanted;
@@ -89,18 +97,16 @@ final class CatchUpReader {
    * @param hasRoom whether the feed could send now
    */
   void follow(long sent, long lagMs, boolean hasRoom) {
-    if (draft != null && (sent < draft.after || (sent > draft.end.position() && !draft.reading))) {
+    long after = runAfter(sent) instanceof PrunedRun it ? it.whole().through().position() : sent;
+    if (draft != null
+        && (after < draft.after || (after > draft.end.position() && !draft.reading))) {
       draft = null;
     }
-    if (draft == null
-        && lagMs > BEHIND_MS
-        && plainBytes <= 0
-        && sent < log.end()
-        && runAfter(sent) == null) {
-      draft = new Draft(sent);
+    if (draft == null && lagMs > BEHIND_MS && plainBytes <= 0 && after < log.end()) {
+      draft = new Draft(after);
       read(draft);
     } else if (draft instanceof Draft it && !it.reading) {
-      it.wanted |= hasRoom;
+      it.wanted |= hasRoom && after == sent;
       if ((it.wanted || isFull(it)) && !it.halves()) {
         giveUp(it);
       } else if (it.wanted ? isStored(it) : !isFull(it) && it.end.position() < log.end()) {
@@ -176,6 +182,13 @@ final class CatchUpReader {
       draft = null;
       LogSpan whole = new LogSpan(it.after, it.end, it.pruned.entries());
       run = new PrunedRun(whole, group.plan().term(), loop.random());
+      if (it.readBytes > LOGGED_BYTES) {
+        LOG.info(
+            "a standby of group {} is sent {} MiB for {} MiB of its log",
+            group.number(),
+            whole.sizeBytes() >> 20,
+            it.readBytes >> 20);
+      }
     }
     ready.run();
   }
@@ -183,7 +196,7 @@ final class CatchUpReader {
   /** Returns whether it did. */
   private boolean addSlice(Draft it) {
     if (!(log.read(it.end.position(), SLICE_BYTES) instanceof LogSpan slice)) {
-      it.wanted = true; // It can grow no more.
+      it.stuck = true;
       return false;
     }
     LogVector met = storedWith(slice.through());
@@ -197,7 +210,7 @@ final class CatchUpReader {
   }
 
   private boolean isFull(Draft it) {
-    return it.pruned.keptBytes() >= mostBytes;
+    return it.stuck || it.pruned.keptBytes() >= mostBytes;
   }
 
   private boolean isStored(Draft it) {
