@@ -35,6 +35,8 @@ final class CatchUpReader {
    */
   private static final int TRICKLE_PARTS = 4;
 
+  private static final int FEW_ENTRIES = 128;
+
   /** So much is read in one turn. */
   private static final int SLICE_BYTES = 1 << 20;
 
@@ -80,6 +82,9 @@ final class CatchUpReader {
   /** So much is sent as it is, before the next attempt. */
   private long plainBytes;
 
+  /** Or less, once so many entries are unsent. A short draft has little but its last second. */
+  private long retryBeyond = Long.MAX_VALUE;
+
   /** {@code ready} runs, in a turn of its own, when there may be more to send. */
   CatchUpReader(ShippedGroup group, Supplier<LogVector> stored, Runnable ready) {
     this.loop = group.loop();
@@ -102,7 +107,8 @@ final class CatchUpReader {
         && (after < draft.after || (after > draft.end.position() && !draft.reading))) {
       draft = null;
     }
-    if (draft == null && lagMs > BEHIND_MS && plainBytes <= 0 && after < log.end()) {
+    boolean due = plainBytes <= 0 || log.end() - after > retryBeyond;
+    if (draft == null && lagMs > BEHIND_MS && due && after < log.end()) {
       draft = new Draft(after);
       read(draft);
     } else if (draft instanceof Draft it && !it.reading) {
@@ -161,6 +167,8 @@ final class CatchUpReader {
 
   private void giveUp(Draft it) {
     draft = null;
+    retryBeyond =
+        isFull(it) ? Long.MAX_VALUE : 2 * Math.max(FEW_ENTRIES, it.end.position() - it.after);
     plainBytes = PLAIN_PARTS * Math.max(it.readBytes - it.passedBytes, 2L * SLICE_BYTES);
   }
 
@@ -180,6 +188,7 @@ final class CatchUpReader {
     it.reading = false;
     if (it.wanted && it.halves() && isStored(it)) {
       draft = null;
+      plainBytes = 0;
       LogSpan whole = new LogSpan(it.after, it.end, it.pruned.entries());
       run = new PrunedRun(whole, group.plan().term(), loop.random());
       if (it.readBytes > LOGGED_BYTES) {
