@@ -296,8 +296,9 @@ final class Journal {
   }
 
   void take(AtWork news) {
-    throttle.storeLags(news.storeLagMs(), shard.host().loop().millis());
-    sequencerAtWork();
+    long nowMs = shard.host().loop().millis();
+    throttle.storeLags(news.storeLagMs(), nowMs);
+    throttle.sequencerAtWork(accepted - resolved, waitedMs(), nowMs);
   }
 
   void take(Received news) {

@@ -312,7 +312,7 @@ public sealed interface ShardMessage {
    * Says only that verdicts are to come, since the sequencer is at work and its store answers. It
    * tells no order, so it waits for no standby.
    *
-   * @param storeLagMs how long the sequencer's commits take at present
+   * @param storeLagMs how long the sequencer's commits take at present, if the gap comes of that
    */
   record AtWork(ActorId actor, long storeLagMs) implements ToCopy {}
 

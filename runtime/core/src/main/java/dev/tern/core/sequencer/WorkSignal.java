@@ -23,7 +23,7 @@ final class WorkSignal {
   /** For a gap that comes of costly updates. */
   static void whileOrdering(Shard shard, ActorId id, CopyProgress to) {
     if (to.received > to.position && to.position + 1 < to.awaitsBuildAt) {
-      send(shard, id, to);
+      send(shard, to, new AtWork(id, 0));
     }
   }
 
@@ -36,16 +36,16 @@ final class WorkSignal {
         && !to.untaken.isEmpty()
         && (to.received - to.untaken.element().first() >= MANY_UPDATES || to.isFull())) {
       to.signalledAtMs = nowMs;
-      send(shard, id, to);
+      send(shard, to, new AtWork(id, shard.exit().lagMs()));
     }
   }
 
-  private static void send(Shard shard, ActorId id, CopyProgress to) {
+  private static void send(Shard shard, CopyProgress to, AtWork signal) {
     StandbyGate gate = shard.host().standby().gate();
     boolean passes =
         to.region == shard.host().cluster().region() || !gate.isLate() || gate.advancing();
     if (passes && shard.reaches(to.region)) {
-      shard.afterCommit(() -> shard.send(to.region, new AtWork(id, shard.exit().lagMs())));
+      shard.afterCommit(() -> shard.send(to.region, signal));
     }
   }
 }
