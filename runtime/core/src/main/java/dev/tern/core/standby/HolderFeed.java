@@ -123,7 +123,7 @@ final class HolderFeed {
     boolean more = true;
     while (more && hasRoom(windowBytes)) {
       more =
-          runs != null && runs.reader().runAfter(sent) instanceof PrunedRun run
+          (runs != null && runs.reader().runAfter(sent) instanceof PrunedRun run)
               ? sendPiece(runs, run)
               : sendPlain(windowBytes);
     }
