@@ -10,6 +10,8 @@ In that drain 114 bytes an update went to spares, beside 158 to standbys, and or
 
 ## A standby is sent only the writes that last
 
+Spans were later replaced by [one run, in pieces](pruned-runs.md), which is made during the cut.
+
 Nearly all of that log is journals, results and states that were deleted or replaced within a second. A `PrunedSpan` keeps every entry, batch and sequence number, and leaves out the writes that later ones of the span replace. No format changes.
 
 | option | why not, or why |

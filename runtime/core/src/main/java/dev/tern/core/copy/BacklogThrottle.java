@@ -86,7 +86,7 @@ final class BacklogThrottle {
     if (interrupted) {
       forgive(waitedMs, nowMs);
       resumedAtMs = nowMs;
-      msAnUpdate = waitedMs / Math.max(1.0, waitingUpdates);
+      msAnUpdate = (double) waitedMs / Math.max(1, waitingUpdates);
     } else if (silentMs > INTERRUPTION_MS && !oldWhenHeard) {
       // Only its own length, or an overloaded sequencer's stalls would excuse a backlog for ever.
       forgive(Math.min(waitedMs, Math.max(OLD_MS, forgivenMs(nowMs)) + silentMs), nowMs);
