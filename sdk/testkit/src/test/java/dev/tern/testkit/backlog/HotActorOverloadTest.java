@@ -154,7 +154,7 @@ final class HotActorOverloadTest {
   @ParameterizedTest
   @ValueSource(ints = {192, 256, 384})
   void alsoWhereTheLineFillsTheMemoryForCallsBeforeAnyIsLate(int workKib) {
-    workBytes = workKib << 10;
+    workBytes = 1024L * workKib;
     var before = List.copyOf(Effort.LOOPS);
     for (SimNode node : region.nodes()) {
       node.crash();
