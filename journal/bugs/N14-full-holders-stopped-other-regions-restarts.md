@@ -23,4 +23,4 @@ To ask both holders whether they are sealed would have done for the directory. B
 
 **Cost** One flag in a leader's report. While its gate is shut and another region restarts, each host asks each group's leader, and makes a proposal that changes nothing, about once for each round of questions.
 
-**Test** `ShutGateTest`, in virtual time. The planted bugs are `N14-*`. No run on real processes has filled both holders since.
+**Test** `ShutGateTest`, in virtual time. The planted bugs are `N14-*`. It was also run once on three real nodes, two of them on disks too small for guests. All were killed and started. The two regions with room at their holders confirmed marked updates, and the third did once there was room.

@@ -17,8 +17,10 @@ A holder's **share** is the part of its room that all its copies would take, wit
 
 Until every node of every region has answered once, copies are counted as before.
 
+**The first version shut a gate.** It also moved a standby that was full to the spare's region, which begins by doing without the spare. The run on real nodes showed that move. A full standby is now succeeded only as one that is away is.
+
 **Left** No region makes way for another. If the only disks that can hold a large copy have a small one that fits well, the large one stays where it is. The first draft of the test drew such a case, with three regions whose room was less than the largest copy.
 
 **Cost** Each node adds up its files once in 20 s for each region.
 
-**Test** `PlacingByBytesTest` and `ClusterRoomTest`. The planted bugs are `N17-*`. No standby has been moved by its bytes on real disks.
+**Test** `PlacingByBytesTest` and `ClusterRoomTest`. The planted bugs are `N17-*`. On three real nodes, a standby left a disk that had just room for it within 15 s.

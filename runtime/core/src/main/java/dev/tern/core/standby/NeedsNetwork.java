@@ -18,13 +18,14 @@ import java.util.function.Consumer;
 /**
  * A host's network, for what one actor does to another within the region. That waits for no
  * standby. Each message bears all that its sender has seen committed instead, and the receiver's
- * commits and outputs then need that too.
+ * commits and outputs then need that too. A vector means nothing in another region, so one that
+ * gets there is left unread.
  */
 public final class NeedsNetwork implements Network {
   private static final Protocol[] PROTOCOLS = Protocol.values();
 
   /** A message of another protocol, behind its needs. */
-  public record WithNeeds(LogVector needs, Message message) implements Message {
+  public record WithNeeds(int region, LogVector needs, Message message) implements Message {
     @Override
     public Protocol protocol() {
       return Protocol.NEEDS;
@@ -32,7 +33,7 @@ public final class NeedsNetwork implements Network {
 
     @Override
     public void write(Output out) {
-      message.write(needs.write(out).writeByte(message.protocol().ordinal()));
+      message.write(needs.write(out.writeVarLong(region)).writeByte(message.protocol().ordinal()));
     }
 
     @Override
@@ -92,11 +93,12 @@ public final class NeedsNetwork implements Network {
   }
 
   private void receive(Peer from, Input message) {
+    int region = message.readVarInt();
     LogVector needs = LogVector.read(message);
     if (!(receivers.get(message.readEnum(PROTOCOLS)) instanceof Receiver receiver)) {
       throw new Malformed("a message of that protocol bears no needs");
     }
-    if (store.shipping() instanceof Shipping shipping) {
+    if (!gate.isAbroad(region) && store.shipping() instanceof Shipping shipping) {
       shipping.see(needs);
     }
     receiver.receive(from, message);

@@ -211,7 +211,14 @@ public final class StandbyGate {
 
   /** A message for a host of this region, which then needs all that is seen here by now. */
   public Message withNeeds(Message message) {
-    return active() ? new NeedsNetwork.WithNeeds(seen(), message) : message;
+    return active() ? new NeedsNetwork.WithNeeds(routes.region(), seen(), message) : message;
+  }
+
+  /**
+   * Whether a region is known not to be this host's. A host that starts has yet to learn its id.
+   */
+  boolean isAbroad(int region) {
+    return region != 0 && routes.region() != 0 && region != routes.region();
   }
 
   /** As {@link Peer#send}, once all that is seen by now is safe. */
