@@ -1,15 +1,17 @@
-# O11603. An old disk's unconfirmed tail beats the last backup
+# O11603. An old disk's unconfirmed tail beat the last backup
 
-**Partly fixed.**
+**Showed** A store's leader is cut off under load, and stays down. The other two nodes confirm more, a whole backup is taken, and their disks are lost. A restore of that backup with the old leader's disk exited with 0. Some actors lacked updates that the backup held, and had unconfirmed ones in their place.
 
-**Showed** A store's leader is cut off under load, and stays down. The other two nodes confirm more, a whole backup is taken, and their disks are lost. A restore of that backup with the old leader's disk exits with 0. Some actors lack updates that the backup holds, and have unconfirmed ones in their place.
+**Cause** `StoppedReplica.histories` drops a deposed leader's tail only if a newer disk is in the same command. Across sources, `BackedUpState` took the later move and then the higher version, and the tail had used the same versions for other updates.
 
-**Cause** `StoppedReplica.histories` drops a deposed leader's tail only if a newer disk is in the same command. Across sources, `BackedUpState` takes the later move and then the higher version, and the tail has used the same versions for other updates. By reading, a standby's copy loses to such a tail too.
+**Fix** A restore compares the marks that every shard stores of its own batches, and a save of stopped disks records the last mark that they know to be committed. A shard of such a save gives way to any later copy of the same history: a backup, a standby's copy, or another save. See [the last copies](../last-copies.md#which-of-two-copies-is-later).
 
-**Fix** A stopped backup records, for each shard, the epoch of its last write. An owner writes only once its fence is committed, so a last fence with no write does not count. `BackupSelection.withoutDeadTail` reads the shard from the last trusted backup of the same store, or from its standby's copy, if that has a later epoch. So the tail's versions, moves and trades are never seen. Within one epoch there is one history, and the higher version wins as before.
+A first fix compared only epochs, and only with a trusted backup or a standby. It missed two saves of stopped disks, a restarted region's backup, PostgreSQL, an earlier release's saves, and a tail with two fences. It also dropped the only state of an actor that had moved on by the backup.
 
-**What is left** By reading, the old rule still holds for disks that an earlier release saved, for PostgreSQL (no uncommitted tail, but a late replica's history may differ), for rival histories, between two `backup --stopped` of the region's own disks, against a backup of a region that restarted in a cut or of format 6 or older, and if a tail holds two fences of one shard or a cold start after its fence. If a store went on from old disks and nobody could notice, a trusted backup of a later epoch now wins over a newer disk of the other history, where the higher version did.
+**What no copy records** A backup of format 6 or older has no marks. A save of PostgreSQL, or one of format 7, does not say what was committed. Against another save, its tail cannot be told from confirmed updates that the store lost, so the higher version wins, as it does between such histories. Against a trusted backup it gives way.
 
-**Test** `UnconfirmedTailTest`, and the planted bug O11603. Its twin now has a change of owner before the backup, as a real tail has. A second case has unconfirmed moves (O11604). No test has the standby's copy as the later source, or a fence with no write.
+**Cost** About 15 KB in the manifest of a save. A restore that finds a tail between two saves reads the later once more.
+
+**Test** `UnconfirmedTailTest`, the seeds of `--kind copies`, which now save each disk by itself and depose leaders, and the planted bugs O11603.
 
 **Found by** A test of the changed restores from outside.

@@ -34,11 +34,11 @@ final class BackupSelection {
       return manifest().predatesPromotion(region, other);
     }
 
-    boolean isOfStandby() {
-      return manifest().disks() instanceof DiskContents it && it.standby() != null;
+    Reading with(ShardBackup rows) {
+      return new Reading(rows, source, region, branch);
     }
 
-    /** Only then do their epochs compare. */
+    /** Only then do their marks compare. */
     boolean isOfSameStore(Reading other) {
       return region == other.region
           && branch == other.branch
@@ -51,6 +51,7 @@ final class BackupSelection {
   private final Topology now;
   private final List<Source> given;
   private final List<Source> used;
+  private final Supersession supersession = new Supersession();
 
   BackupSelection(Topology now, List<Source> given) {
     this.now = now;
@@ -132,29 +133,7 @@ final class BackupSelection {
         readings.add(new Reading(snapshots.get(i), source, region, branchOf(manifest, region)));
       }
     }
-    return readings.stream().map(it -> withoutDeadTail(it, readings)).toList();
-  }
-
-  /**
-   * Stopped disks may end in writes that were never committed, whose versions and generations the
-   * region has used again. A backup or a standby of a later epoch has all that the disks' writers
-   * confirmed, so its rows stand in for theirs.
-   */
-  private static Reading withoutDeadTail(Reading disks, List<Reading> all) {
-    long written = disks.snapshot().epoch();
-    if (!disks.manifest().stopped() || disks.isOfStandby() || written == 0) {
-      return disks;
-    }
-    List<Reading> kin = all.stream().filter(disks::isOfSameStore).toList();
-    Optional<Reading> lastBackup =
-        kin.stream()
-            .filter(it -> !it.manifest().mayBeStale(it.region()))
-            .max(Comparator.comparingInt(it -> it.source().rank()));
-    return Stream.concat(lastBackup.stream(), kin.stream().filter(Reading::isOfStandby))
-        .max(Comparator.comparingLong(it -> it.snapshot().epoch()))
-        .filter(it -> it.snapshot().epoch() > written)
-        .map(it -> new Reading(it.snapshot(), disks.source(), disks.region(), disks.branch()))
-        .orElse(disks);
+    return supersession.applyTo(readings, shard);
   }
 
   /**

@@ -4,6 +4,7 @@ import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
 import dev.tern.core.Limits;
 import dev.tern.core.directory.Standby;
+import dev.tern.core.link.CommitMark;
 import dev.tern.core.store.StoppedStore;
 import java.util.List;
 import java.util.Set;
@@ -16,14 +17,19 @@ import org.jspecify.annotations.Nullable;
  *
  * @param missing the shards that no group on them held
  * @param cutShort those that had gone further than they showed
+ * @param committed see {@link StoppedStore#committed}
  * @param standby null if they were the region's own
  */
 public record DiskContents(
-    List<Integer> missing, List<Integer> cutShort, StoppedStore.@Nullable StandbyCopy standby) {
+    List<Integer> missing,
+    List<Integer> cutShort,
+    List<StoppedStore.Committed> committed,
+    StoppedStore.@Nullable StandbyCopy standby) {
   public static DiskContents of(StoppedStore store) {
     return new DiskContents(
         shardsThatAre(StoppedStore.Holding.MISSING, store),
         shardsThatAre(StoppedStore.Holding.CUT_SHORT, store),
+        store.committed(),
         store.standby());
   }
 
@@ -46,6 +52,7 @@ public record DiskContents(
             .boxed()
             .toList(),
         List.of(),
+        List.of(),
         manifest.unshipped().contains(region)
             ? null
             : new StoppedStore.StandbyCopy(
@@ -63,6 +70,7 @@ public record DiskContents(
     return new DiskContents(
         in.readList(Input::readVarInt),
         in.readList(Input::readVarInt),
+        in.readList(it -> CommitMark.read(it).committedIn(it.readInt())),
         in.readBoolean()
             ? new StoppedStore.StandbyCopy(
                 in.readVarLong(),
@@ -74,7 +82,14 @@ public record DiskContents(
 
   void write(Output out) {
     out.writeList(missing, (shard, to) -> to.writeVarLong(shard));
-    out.writeList(cutShort, (shard, to) -> to.writeVarLong(shard)).writeBoolean(standby != null);
+    out.writeList(cutShort, (shard, to) -> to.writeVarLong(shard));
+    out.writeList(
+        committed,
+        (it, to) -> {
+          CommitMark.of(it).write(to);
+          to.writeInt(it.group());
+        });
+    out.writeBoolean(standby != null);
     if (standby != null) {
       out.writeVarLong(standby.since()).writeVarLong(standby.term());
       out.writeList(standby.sealed(), (shard, to) -> to.writeVarLong(shard));

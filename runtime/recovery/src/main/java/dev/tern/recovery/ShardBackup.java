@@ -32,6 +32,7 @@ import dev.tern.core.task.StoredTasks;
 import dev.tern.core.task.TaskMark;
 import dev.tern.core.trade.StoredTrades;
 import dev.tern.core.trade.TradeRecord;
+import dev.tern.core.witness.StoredMarks;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
@@ -53,6 +54,7 @@ final class ShardBackup {
   private final NavigableMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
   private long clockS;
   private long epoch;
+  private StoredMarks marks = StoredMarks.NONE;
 
   private ShardBackup() {}
 
@@ -94,12 +96,18 @@ final class ShardBackup {
     StoredShard stored = stored();
     ShardBackup actors = ofStored(stored.rows());
     actors.epoch = stored.epoch();
+    actors.marks = StoredMarks.in(stored.rows());
     return actors;
   }
 
   /** That of the file from which these {@link #actors} were read, or 0 if it does not say. */
   long epoch() {
     return epoch;
+  }
+
+  /** Likewise. Up to backup format 6, a file had none. */
+  StoredMarks marks() {
+    return marks;
   }
 
   /** Of a shard that has no owner, from all that its store holds. */
@@ -227,6 +235,22 @@ final class ShardBackup {
   boolean anyHasAffairs() {
     return under(StoreKeys.images(StoreKeys.Role.HOME))
         .anyMatch(it -> OwnershipHeader.hasAffairs(it.value()));
+  }
+
+  /** The part with the states of those actors that had left by the time of a later snapshot. */
+  ShardBackup ofThoseGoneFrom(ShardBackup later) {
+    return of(
+        sightings()
+            .filter(LocationReport::holdsState)
+            .map(LocationReport::actor)
+            .filter(later::pointsTo)
+            .toList());
+  }
+
+  private boolean pointsTo(ActorId actor) {
+    byte[] key = StoreKeys.image(StoreKeys.Role.HOME, actor);
+    return rows.get(key) instanceof byte[] row
+        && !LocationReport.ofHome(new Store.Entry(key, row)).holdsState();
   }
 
   /** The part that concerns some actors. */

@@ -41,13 +41,10 @@ public final class StoppedBackup {
 
     BackupWriter writer = BackupWriter.create(folder);
     for (int shard = 0; shard < Limits.SHARDS; shard++) {
-      var rivals = store.rivals(shard);
-      // Rival histories have granted the same epochs.
-      long epoch = rivals.isEmpty() ? store.lastWritingEpoch(shard) : 0;
       writer.write(
           shard,
-          Stream.concat(Stream.of(store.entries(shard)), rivals.stream())
-              .map(rows -> new StoredShard(epoch, rows))
+          Stream.concat(Stream.of(store.entries(shard)), store.rivals(shard).stream())
+              .map(rows -> new StoredShard(0, rows))
               .toList());
     }
     return writer.finishStopped(cluster, startedAt, stored, DiskContents.of(store));

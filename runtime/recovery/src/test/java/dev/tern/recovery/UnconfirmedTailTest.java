@@ -2,71 +2,196 @@ package dev.tern.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.api.spi.Request;
+import dev.tern.core.ActorId;
+import dev.tern.core.Limits;
+import dev.tern.core.shard.StoreKeys;
+import dev.tern.core.store.StoppedStore;
+import dev.tern.core.store.Store;
+import dev.tern.core.witness.StoredMarks;
 import dev.tern.testkit.cluster.SimNode;
+import dev.tern.testkit.probe.MultiProbeRef;
+import dev.tern.testkit.probe.MultiProbeType;
 import dev.tern.testkit.probe.SingleProbeRef;
+import dev.tern.testkit.world.SimStore;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A deposed leader's disk has a tail whose versions its region used again for other updates. */
+/**
+ * A deposed leader's disk has a tail whose versions its region used again for other updates. A twin
+ * of the same seed stands in for that leader.
+ */
 final class UnconfirmedTailTest {
+  private final Drill drill = begun();
+
+  @TempDir Path parent;
+  private int folders;
+
+  /** Disks that know all to be committed which their store held at an earlier moment. */
+  private record Disks(StoppedStore rows, StoppedStore proved) implements StoppedStore {
+    @Override
+    public List<Store.Entry> entries(int shard) {
+      return rows.entries(shard);
+    }
+
+    @Override
+    public List<Committed> committed() {
+      return IntStream.range(0, Limits.SHARDS)
+          .mapToObj(it -> StoredMarks.in(proved.entries(it)).last().committedIn(0))
+          .toList();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void itDoesNotReplaceWhatALaterCopyHolds(boolean moves, boolean laterIsOfDisks) {
+    Drill twin = begun();
+    StoppedStore committed = disksOf(twin);
+    if (moves) {
+      List.of("south", "west").forEach(it -> twin.confirm(it, append(7).withMoveHere()));
+    } else {
+      List.of(7L, 8L).forEach(tag -> twin.confirm("west", append(tag)));
+    }
+    BackupFolder tail = save(new Disks(disksOf(twin), committed));
+    changeOwners();
+    drill.confirm("west", append(2));
+    BackupFolder later = laterIsOfDisks ? saveNow() : drill.backUp(newFolder().path());
+
+    restore(later, tail);
+
+    assertThat(drill.confirm("east", append(9))).containsExactly(1L, 2L, 9L);
+  }
+
+  /** Disks that an earlier release saved, or a database, do not say what was committed. */
+  @Test
+  void aBackupNeedsNoWordOfWhereTheTailBegins() {
+    Drill twin = begun();
+    List.of(7L, 8L).forEach(tag -> twin.confirm("west", append(tag)));
+    BackupFolder tail = save(disksOf(twin));
+    changeOwners();
+    drill.confirm("west", append(2));
+
+    restore(drill.backUp(newFolder().path()), tail);
+
+    assertThat(drill.confirm("east", append(9))).containsExactly(1L, 2L, 9L);
+  }
+
+  /** If it was not this shard's updates that the disks knew to be committed, it was another's. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void itDoesNotReplaceWhatTheLastBackupHolds(boolean moves, @TempDir Path parent) {
-    // A twin of the same seed stands in for that leader.
-    Drill twin = new Drill(1, "tern", 0, "east", "west", "south");
-    append(twin, "west", 1);
-    if (moves) {
-      for (String region : List.of("south", "west")) {
-        twin.confirm(region, SingleProbeRef.Requests.append("stays", 7, 0).withMoveHere());
-      }
-    } else {
-      List.of(7L, 8L).forEach(tag -> append(twin, "west", tag));
-    }
-    BackupFolder disk = new BackupFolder(parent.resolve("disk"));
-    StoppedBackup.take(twin.region("west").store().asStopped(), "tern", Instant.EPOCH, disk);
-    Drill drill = new Drill(1, "tern", 0, "east", "west", "south");
-    append(drill, "west", 1);
-    // The tail's writer has gone, or it would have sent those batches again.
-    drill.cluster.nodes().forEach(SimNode::crash);
-    drill.cluster.nodes().forEach(SimNode::start);
-    drill.world.runForMs(10_000);
-    append(drill, "west", 2);
-    BackupFolder last = drill.backUp(parent.resolve("last"));
-    drill.region("west").destroy();
-    drill.world.runForMs(5000);
-    drill.declareLost("west");
+  void committedUpdatesAreNoTailThoughTheStoreWentOnWithoutThem(boolean onlyAnotherShardShows) {
+    Drill twin = begun();
+    twin.confirm("west", SingleProbeRef.Requests.append("other", 1, 0));
+    StoppedStore earlier = disksOf(twin);
+    List.of(7L, 8L).forEach(tag -> twin.confirm("west", append(tag)));
+    BackupFolder newer =
+        save(new Disks(disksOf(twin), onlyAnotherShardShows ? earlier : disksOf(twin)));
+    changeOwners();
+    drill.confirm("west", append(2));
 
-    drill.restore("east", last, disk);
+    restore(saveNow(), newer);
 
-    assertThat(append(drill, "east", 9)).containsExactly(1L, 2L, 9L);
+    assertThat(drill.confirm("east", append(9))).containsExactly(1L, 7L, 8L, 9L);
   }
 
   @Test
-  void aDiskOfALaterEpochStillAddsToTheBackup(@TempDir Path parent) {
+  void aDiskOfALaterEpochStillAddsToTheBackup() {
+    BackupFolder last = drill.backUp(newFolder().path());
+    changeOwners();
+    drill.confirm("west", append(2));
+
+    restore(last, saveNow());
+
+    assertThat(drill.confirm("east", append(9))).containsExactly(1L, 2L, 9L);
+  }
+
+  @Test
+  void anOldDiskStillGivesTheOnlyStateOfAnActorThatHadLeftByTheBackup() {
+    BackupFolder old = saveNow();
+    changeOwners();
+    drill.confirm("south", append(2).withMoveHere());
+    drill.world.runForMs(5000);
+    BackupFolder last = drill.backUp(newFolder().path(), "west");
+    drill.confirm("west", append(3).withMoveHere());
+    drill.world.runForMs(5000);
+
+    restore(last, old);
+
+    assertThat(drill.confirm("east", append(9))).containsExactly(1L, 9L);
+  }
+
+  /** The ids of the saves, which follow from their bytes, would otherwise decide. */
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "b", "c", "d"})
+  void ofTwoSavesWithTheSameVersionAndClockTheLaterIsUsed(String key) {
+    drill.confirm("west", MultiProbeRef.Requests.append(key, 1, 0));
+    drill.world.runForMs(1000);
+    BackupFolder earlier = saveNow();
+    drill.client("west").caller().call(MultiProbeRef.Requests.append(key, 2, 0), _ -> {});
+    ActorId lobby = ActorId.of(MultiProbeType.INSTANCE.id(), key);
+    SimStore store = drill.region("west").store();
+    byte[] journal = StoreKeys.outbox(StoreKeys.Role.COPY, lobby);
+    drill.world.runUntil(
+        () ->
+            store.keys(lobby.shard(), journal).stream().anyMatch(it -> it.length > journal.length),
+        5000);
+
+    restore(earlier, saveNow());
+
+    assertThat(drill.confirm("east", MultiProbeRef.Requests.append(key, 3, 0)))
+        .containsExactly(1L, 2L, 3L);
+  }
+
+  private static Drill begun() {
     Drill drill = new Drill(1, "tern", 0, "east", "west", "south");
-    append(drill, "west", 1);
-    BackupFolder last = drill.backUp(parent.resolve("last"));
+    drill.confirm("west", append(1));
+    return drill;
+  }
+
+  /** The tail's writer has gone, or it would have sent those batches again. */
+  private void changeOwners() {
     drill.cluster.nodes().forEach(SimNode::crash);
     drill.cluster.nodes().forEach(SimNode::start);
     drill.world.runForMs(10_000);
-    append(drill, "west", 2);
-    BackupFolder disk = new BackupFolder(parent.resolve("disk"));
-    StoppedBackup.take(drill.region("west").store().asStopped(), "tern", Instant.EPOCH, disk);
+  }
+
+  private void restore(BackupFolder... sources) {
     drill.region("west").destroy();
     drill.world.runForMs(5000);
     drill.declareLost("west");
-
-    drill.restore("east", last, disk);
-
-    assertThat(append(drill, "east", 9)).containsExactly(1L, 2L, 9L);
+    drill.giveUp("west");
+    drill.acceptsLoss = true;
+    drill.restoreUnordered("east", sources);
+    drill.world.runForMs(3000);
   }
 
-  private static List<Long> append(Drill drill, String region, long tag) {
-    return drill.confirm(region, SingleProbeRef.Requests.append("stays", tag, 0));
+  private static StoppedStore disksOf(Drill drill) {
+    return drill.region("west").store().asStopped();
+  }
+
+  private BackupFolder saveNow() {
+    StoppedStore now = disksOf(drill);
+    return save(new Disks(now, now));
+  }
+
+  private BackupFolder save(StoppedStore store) {
+    BackupFolder folder = newFolder();
+    StoppedBackup.take(store, "tern", Instant.EPOCH, folder);
+    return folder;
+  }
+
+  private BackupFolder newFolder() {
+    return new BackupFolder(parent.resolve("backup-" + ++folders));
+  }
+
+  private static Request append(long tag) {
+    return SingleProbeRef.Requests.append("stays", tag, 0);
   }
 }

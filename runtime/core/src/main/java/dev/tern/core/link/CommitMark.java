@@ -2,6 +2,7 @@ package dev.tern.core.link;
 
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
+import dev.tern.core.store.StoppedStore.Committed;
 
 /**
  * A batch that a shard has committed.
@@ -11,6 +12,14 @@ import dev.tern.api.spi.Output;
  */
 public record CommitMark(long epoch, long run, long sequence) {
   public static final CommitMark NONE = new CommitMark(0, 0, 0);
+
+  public static CommitMark of(Committed it) {
+    return new CommitMark(it.epoch(), it.run(), it.sequence());
+  }
+
+  public Committed committedIn(int group) {
+    return new Committed(group, epoch, run, sequence);
+  }
 
   public boolean isAfter(CommitMark other) {
     return epoch != other.epoch ? epoch > other.epoch : sequence > other.sequence;

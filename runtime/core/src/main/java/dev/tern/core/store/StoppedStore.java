@@ -29,6 +29,15 @@ public interface StoppedStore extends AutoCloseable {
    */
   record StandbyCopy(long since, long term, List<Integer> sealed, List<Integer> complete) {}
 
+  /**
+   * The mark of the last batch of a shard that the disks know to be committed.
+   *
+   * @param group in whose log that is, or -1 if the shard is missing
+   */
+  record Committed(int group, long epoch, long run, long sequence) {
+    public static final Committed MISSING = new Committed(-1, 0, 0, 0);
+  }
+
   /** All that a shard holds, as of one instant. It blocks. */
   List<Store.Entry> entries(int shard);
 
@@ -40,12 +49,9 @@ public interface StoppedStore extends AutoCloseable {
     return List.of();
   }
 
-  /**
-   * No write in {@link #entries} is of a later epoch than this, which is 0 if that is not known. An
-   * owner writes only once its fence is committed, so a fence that no write follows does not count.
-   */
-  default long lastWritingEpoch(int shard) {
-    return 0;
+  /** For each shard of {@link #entries} in turn, or empty if the store cannot tell. */
+  default List<Committed> committed() {
+    return List.of();
   }
 
   default Holding holding(int shard) {

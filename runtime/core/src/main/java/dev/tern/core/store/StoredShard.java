@@ -7,8 +7,7 @@ import java.util.List;
 /**
  * All that a store holds of one shard, as of one instant.
  *
- * @param epoch the last that was granted, or 0 if none was or that is not known. Of stopped disks,
- *     their {@link StoppedStore#lastWritingEpoch}.
+ * @param epoch the last that was granted, or 0 if none was or that is not known
  */
 public record StoredShard(long epoch, List<Store.Entry> rows) {
   public static StoredShard read(Input in) {

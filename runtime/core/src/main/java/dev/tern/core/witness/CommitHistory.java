@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class CommitHistory {
   /** So many are kept once every other region has been checked against. */
-  private static final int KEPT_EPOCHS = 64;
+  static final int KEPT_EPOCHS = 64;
 
   /** So many are kept for one that is away. It cannot be checked against if it misses more. */
   private static final int MOST_EPOCHS = 1024;

@@ -297,17 +297,7 @@ public final class SimStore {
   public StoppedStore asStopped() {
     List<StoredShard> shards =
         IntStream.rangeClosed(0, Store.SYSTEM_SHARD).mapToObj(this::stored).toList();
-    return new StoppedStore() {
-      @Override
-      public List<Store.Entry> entries(int shard) {
-        return shards.get(shard).rows();
-      }
-
-      @Override
-      public long lastWritingEpoch(int shard) {
-        return shards.get(shard).epoch();
-      }
-    };
+    return shard -> shards.get(shard).rows();
   }
 
   /** All of a shard as it is at this instant. */

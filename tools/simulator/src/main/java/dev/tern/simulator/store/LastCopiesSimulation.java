@@ -1,7 +1,9 @@
 package dev.tern.simulator.store;
 
 import dev.tern.core.Limits;
+import dev.tern.store.raft.group.ReplicaHealth;
 import dev.tern.store.raft.group.scrub.ScrubSettings;
+import dev.tern.store.raft.wire.GroupView;
 import dev.tern.testkit.simulation.SeedReport;
 import dev.tern.testkit.world.FaultRates;
 import dev.tern.testkit.world.SimLinks;
@@ -27,6 +29,8 @@ public final class LastCopiesSimulation {
     NONE,
     /** A machine is cut off, and may go on as a deposed leader. */
     ISOLATION,
+    /** That machine is surely a leader, and the others have time to go on without it. */
+    DEPOSED_LEADER,
     /** A machine comes back empty, and catches up by a snapshot. */
     EMPTY_DISK,
     SLOW_DISK,
@@ -72,6 +76,8 @@ public final class LastCopiesSimulation {
 
   private void play() {
     cluster.followsTopology = true;
+    BatchMarks marks = new BatchMarks();
+    cluster.marks = marks;
     episodes.begin();
     StoreStandby holders = new StoreStandby(cluster, episodes.operator);
     holders.turnOn();
@@ -109,6 +115,8 @@ public final class LastCopiesSimulation {
     // The machine that had the trouble is always among them.
     List<StoreMachine> left = troubled.subList(0, world.random().nextInt(1, troubled.size() + 1));
     try {
+      new SeparateSavesJudge(cluster, marks, settledNanos)
+          .judge(troubled, holders.standby.machines);
       new LastCopiesJudge(cluster, episodes.operator, holders, powerLost, settledNanos).judge(left);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -135,12 +143,24 @@ public final class LastCopiesSimulation {
     return cut;
   }
 
+  private static boolean leads(StoreMachine machine) {
+    return machine.health().get(GroupView.nameOf(0)) instanceof ReplicaHealth it
+        && it.phase() == ReplicaHealth.Phase.LEADING;
+  }
+
   private void deal(Trouble trouble, StoreMachine victim) {
     world.count("copies: " + trouble);
     world.trace(() -> "EPISODE " + trouble + " of " + victim);
     switch (trouble) {
       case NONE -> {}
       case ISOLATION -> episodes.nemesis.isolate(victim);
+      case DEPOSED_LEADER -> {
+        cluster.machines.stream()
+            .filter(LastCopiesSimulation::leads)
+            .limit(1)
+            .forEach(episodes.nemesis::isolate);
+        world.runForMs(3_000);
+      }
       case EMPTY_DISK -> {
         victim.halt(false);
         new DiskFaults(cluster).empty(victim);

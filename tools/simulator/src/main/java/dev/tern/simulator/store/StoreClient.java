@@ -4,6 +4,7 @@ import dev.tern.api.spi.Output;
 import dev.tern.core.ActorId;
 import dev.tern.core.directory.Claim;
 import dev.tern.core.directory.Directory;
+import dev.tern.core.link.CommitMark;
 import dev.tern.core.port.Loop;
 import dev.tern.core.port.Result;
 import dev.tern.core.store.Commit;
@@ -183,6 +184,9 @@ final class StoreClient {
     long askedNanos = world.nanos();
     byte[] value = ByteBuffer.allocate(Long.BYTES).putLong(write).array();
     Commit.addWrite(changes, Commit.Operation.APPEND, KEY, value, value.length);
+    if (cluster.marks instanceof BatchMarks marks) {
+      marks.add(changes, write, new CommitMark(epoch, token, sequence + 1), writes);
+    }
     AskedWrite asked = new AskedWrite(write, shard, store, askedNanos, Long.MAX_VALUE, -1);
     cluster.writes.put(write, asked);
     commit(

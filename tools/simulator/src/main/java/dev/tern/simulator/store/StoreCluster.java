@@ -31,6 +31,7 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The machines of one seed: a region under test, and perhaps two that only share its directory. */
 final class StoreCluster {
@@ -96,6 +97,9 @@ final class StoreCluster {
 
   /** Whether the clients are many times quicker than usual. */
   boolean hurried;
+
+  /** Null unless their batches store marks. */
+  @Nullable BatchMarks marks;
 
   /** Every write that a client has asked for, by its id. */
   final Map<Long, AskedWrite> writes = new LinkedHashMap<>();

@@ -9,10 +9,13 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 final class LastCopiesSimulationTest {
+  private static final String DEAD_TAIL = "copies: a save had a dead tail";
+
   @Test
   void whatADiskHoldsIsKeptOrTheCommandRefuses() {
     Set<String> reached = new HashSet<>();
-    for (long seed = 1; seed <= 24; seed++) {
+    // About one seed in twenty leaves a dead tail.
+    for (long seed = 1; seed <= 24 || (seed <= 300 && !reached.contains(DEAD_TAIL)); seed++) {
       SeedReport report = SeedKind.COPIES.run(seed, null);
       assertThat(report.failure()).as("./tern sim --kind copies --seed " + seed).isNull();
       reached.addAll(report.counters().keySet());
@@ -22,6 +25,7 @@ final class LastCopiesSimulationTest {
         .contains(
             "copies: a promotion kept all",
             "copies: a promotion was refused",
-            "copies: a restore went on");
+            "copies: a restore went on",
+            DEAD_TAIL);
   }
 }

@@ -37,6 +37,7 @@ public final class StoppedReplica implements AutoCloseable {
   private @Nullable ReplicatedStateMachine tables;
 
   private LogPosition tablesAt = LogPosition.NONE;
+  private long replayed;
 
   /**
    * @param copy a folder that does not exist yet, and is deleted on closing
@@ -252,13 +253,20 @@ public final class StoppedReplica implements AutoCloseable {
 
   /** Brings the machine to the {@link #end}, and returns it. */
   public ReplicatedStateMachine replay() throws IOException {
+    return replayThrough(end().index());
+  }
+
+  /** The same, as far as an index, unless it is beyond that already. */
+  public ReplicatedStateMachine replayThrough(long last) throws IOException {
     ReplicatedStateMachine machine = tables == null ? disk.machine : tables;
-    long index = 0;
-    if (tables == null && disk.snapshot() instanceof SnapshotManifest snapshot) {
-      index = snapshot.position().index();
-      machine.load(SnapshotManifest.machineFiles(SnapshotManifest.folder(disk.snapshots, index)));
+    if (replayed == 0 && tables == null && disk.snapshot() instanceof SnapshotManifest snapshot) {
+      replayed = snapshot.position().index();
+      machine.load(
+          SnapshotManifest.machineFiles(SnapshotManifest.folder(disk.snapshots, replayed)));
     }
-    for (index = Math.max(index, machine.appliedIndex()) + 1; index <= end().index(); index++) {
+    replayed = Math.max(replayed, machine.appliedIndex());
+    while (replayed < last) {
+      long index = ++replayed;
       if (!(disk.log.getEntry(index) instanceof LogEntry entry)) {
         throw new IOException("entry " + index + " in " + copy + " cannot be read; check the disk");
       }

@@ -4,6 +4,8 @@ import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
 import dev.tern.core.Check;
+import dev.tern.core.Limits;
+import dev.tern.core.link.CommitMark;
 import dev.tern.core.port.CutNumber;
 import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.store.Cuts;
@@ -207,10 +209,14 @@ public final class TableMachine implements ReplicatedStateMachine {
         });
   }
 
-  /** A shard's epoch, or the one before it if it has taken no batch. */
-  public long lastWritingEpoch(int shard) throws IOException {
-    var state = open().state(shard);
-    return state.sequence() == 0 ? Math.max(0, state.epoch() - 1) : state.epoch();
+  /** That of each shard's last batch. Nothing may be applied meanwhile. */
+  public List<CommitMark> lastMarks() throws IOException {
+    List<CommitMark> marks = new ArrayList<>();
+    for (int shard = 0; shard < Limits.SHARDS; shard++) {
+      byte[] row = open().get(shard, StoreKeys.lastMark());
+      marks.add(row == null ? CommitMark.NONE : CommitMark.read(new Input(row)));
+    }
+    return marks;
   }
 
   /** All that a shard holds. Nothing may be applied meanwhile. */

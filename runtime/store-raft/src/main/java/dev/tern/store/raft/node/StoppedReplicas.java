@@ -1,6 +1,7 @@
 package dev.tern.store.raft.node;
 
 import dev.tern.core.Limits;
+import dev.tern.core.link.CommitMark;
 import dev.tern.core.port.Address;
 import dev.tern.core.store.StoppedStore;
 import dev.tern.core.store.Store;
@@ -21,6 +22,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +41,7 @@ public final class StoppedReplicas implements StoppedStore {
       int group,
       TableMachine machine,
       List<ShardCustody> shards,
+      List<CommitMark> committed,
       boolean cutShort,
       boolean sealed,
       boolean isFinal) {
@@ -119,6 +122,8 @@ public final class StoppedReplicas implements StoppedStore {
     }
     List<History> replayed = new ArrayList<>();
     for (StoppedReplica replica : found.histories()) {
+      List<CommitMark> committed =
+          ((TableMachine) replica.replayThrough(replica.committedIndex())).lastMarks();
       TableMachine machine = (TableMachine) replica.replay();
       if (!StandbyEntries.holdsWholeShards(machine)) {
         hasUnfilledGroup = true;
@@ -128,10 +133,18 @@ public final class StoppedReplicas implements StoppedStore {
       boolean sealed = StandbyEntries.isSealed(machine);
       if (StandbyEntries.isStandby(machine)) {
         standbyTerms.add(StandbyEntries.applyAllHeld(machine).term());
+        // A region ships only what it has committed.
+        committed = machine.lastMarks();
       }
       replayed.add(
           new History(
-              group, machine, ShardCustody.allOf(machine), cutShort, sealed, found.isFinal()));
+              group,
+              machine,
+              ShardCustody.allOf(machine),
+              committed,
+              cutShort,
+              sealed,
+              found.isFinal()));
     }
     return replayed;
   }
@@ -148,13 +161,15 @@ public final class StoppedReplicas implements StoppedStore {
   }
 
   @Override
-  public long lastWritingEpoch(int shard) {
-    List<History> whole = holdersOf(shard);
-    try {
-      return whole.isEmpty() ? 0 : whole.getFirst().machine().lastWritingEpoch(shard);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+  public List<Committed> committed() {
+    return IntStream.range(0, Limits.SHARDS).mapToObj(this::committed).toList();
+  }
+
+  private Committed committed(int shard) {
+    return holdersOf(shard).stream()
+        .findFirst()
+        .map(it -> it.committed().get(shard).committedIn(it.group()))
+        .orElse(Committed.MISSING);
   }
 
   @Override
