@@ -13,6 +13,8 @@ Five ways of restoring or promoting a lost region dropped updates that the opera
 | `restore` | each source | `BackupSelection`: it is used, unless another proves it superseded | leaving it out |
 | `restore` | each shard of a standby | `RestoreAccount` | `--without-standby` |
 | `restore` | each shard of stopped disks | `RestoreAccount` | `--without-missing-shards` |
+| `restore` | disks that `tern lose` was told of | `RestoreAccount`, from the topology's `LastCopies` | `--without-missing-shards` |
+| `restore` | a spare that `tern lose` could not empty | the same | `--without-standby` |
 | `promote` | each commit on the disks | `LeftoverShipping.findShortfalls` | `--accept-data-loss` |
 
 Missing shards have a flag of their own. `--without-backup` and `--accept-data-loss` are given in most restores from disks anyway, and would have hidden them.
@@ -39,13 +41,33 @@ The tail is what lies beyond the last entry that is proved committed. A backup a
 
 What is left behind is a shortfall if it has a commit. Whether that was confirmed cannot be known, so some refusals protect nothing.
 
+## Which of two copies is later
+
+A backup takes a disk's tail, and the region may have used its versions again ([O11603](bugs/O11603-an-unconfirmed-tail-beats-the-last-backup.md)). So versions cannot rank two copies.
+
+Each shard already stores the mark of its last batch, and where its last 64 writing epochs ended, for [its witnesses](witnesses.md). `StoreCopy` compares those. A shard of stopped disks gives way to another copy that:
+
+1. holds its last batch, and goes further; or
+2. has the same past, and a later epoch. An owner is granted its epoch after all that was committed before, so what it did not find is a dead tail.
+
+The second holds only if the store has not gone back, and [that happens](bugs/O40-a-stopped-backup-dropped-the-newer-disk.md). A trusted backup has its witnesses' word. Any other copy must have written in that later epoch, and must hold every batch that the disks know to be committed, in every shard of that group. One shard alone would not do, since a disk learns of commits late.
+Otherwise the two are rival histories, and each actor's highest version wins.
+
+A shard that gives way still offers the state of an actor of which the later copy has only a pointer, since it may be the only one.
+
+| option | why not |
+| --- | --- |
+| The epoch of the last write | It was the first fix. It takes a store that went back for the later, and the store knew it only roughly. |
+| The Raft term and index | A standby, a live backup and PostgreSQL have none to compare, a shard changes groups, and no earlier release saved them. |
+| Leave the tail out of a save | A follower's tail is mostly confirmed. |
+
 ## What was not chosen
 
 - **Seal first, and add the disks with `AddTail`.** Two commands, one with disks and one without, would then find different cuts in different groups.
 - **Take a tail of several groups if no other group needs it.** A second command with other disks could bring the entry that does.
 - **A Raft term beside each position of a vector.** It would settle the third case, for more bytes in every commit.
 - **Fill the standby from a disk's snapshot.** A standby is never emptied in a term in which it has served, since an interrupted fill would leave neither copy. So a disk that the standby cannot follow leads to a restore.
-  A restore cannot read a spare, so `tern lose --stopped` first gives the standby what only that holds.
+  A restore cannot read a spare, so `tern lose` first gives the standby what only that holds.
 
 ## Limits
 

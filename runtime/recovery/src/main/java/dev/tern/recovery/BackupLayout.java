@@ -2,6 +2,7 @@ package dev.tern.recovery;
 
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Malformed;
+import dev.tern.core.directory.LastCopies;
 import dev.tern.core.directory.RestoreAttempt;
 import dev.tern.core.directory.Standby;
 import dev.tern.core.directory.Topology;
@@ -63,6 +64,7 @@ public enum BackupLayout {
             ? RestoreAttempt.NONE
             : new RestoreAttempt(
                 in.readVarInt(), in.readLong(), in.readList(Input::readLong), 0, 0),
-        Standby.NEVER);
+        Standby.NEVER,
+        LastCopies.NONE);
   }
 }

@@ -80,26 +80,35 @@ public final class LeftoverShipping {
    * has all that a promotion without them would have kept.
    */
   public CompletableFuture<Void> emptySpare() {
-    return askHolders(new StandbyRequest.Ask())
+    return ShardSweep.together(allGroups(), this::emptySpare).thenAccept(_ -> {});
+  }
+
+  /** The same for one group. Only a promotion adds to a standby that is sealed. */
+  CompletableFuture<Void> emptySpare(int group) {
+    return askHolders(group, new StandbyRequest.Ask())
         .thenCompose(
-            all -> ShardSweep.together(all, it -> relay(it, it.standby().through().position())))
-        .thenAccept(_ -> {});
+            it ->
+                it.standby().sealed() && plan.phase() != Standby.Phase.PROMOTING
+                    ? completedFuture(null)
+                    : relay(it, it.standby().through().position()));
+  }
+
+  private List<Integer> allGroups() {
+    return IntStream.range(0, plan.allGroups()).boxed().toList();
   }
 
   private CompletableFuture<List<Group>> survey(StandbyRequest toSpare) {
-    return askHolders(toSpare).thenApply(all -> all.stream().map(this::planFor).toList());
+    return ShardSweep.together(allGroups(), it -> askHolders(it, toSpare))
+        .thenApply(all -> all.stream().map(this::planFor).toList());
   }
 
-  private CompletableFuture<List<Holders>> askHolders(StandbyRequest toSpare) {
-    return ShardSweep.together(
-        IntStream.range(0, plan.allGroups()).boxed().toList(),
-        group ->
-            ask(plan.region(), group, new StandbyRequest.Ask())
-                .thenApply(StandbyReply::header)
-                .thenCompose(
-                    standby ->
-                        heldOf(group, standby, toSpare)
-                            .thenApply(held -> new Holders(group, standby, held))));
+  private CompletableFuture<Holders> askHolders(int group, StandbyRequest toSpare) {
+    return ask(plan.region(), group, new StandbyRequest.Ask())
+        .thenApply(StandbyReply::header)
+        .thenCompose(
+            standby ->
+                heldOf(group, standby, toSpare)
+                    .thenApply(held -> new Holders(group, standby, held)));
   }
 
   private CompletableFuture<LogPoint> heldOf(

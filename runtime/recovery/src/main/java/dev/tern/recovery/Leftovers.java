@@ -102,13 +102,6 @@ public record Leftovers(
         region.standby().phase() == Standby.Phase.PROMOTING
             ? "The promotion has begun, and has given nothing up."
             : "Nothing was changed.";
-    Standby plan = region.standby();
-    // Without that, the command would save the store of the region whose machines it ran on.
-    String guest =
-        region.runsAtHome()
-            ? ""
-            : " --guest guest-%d-site-%d-since-%d"
-                .formatted(region.id(), plan.siteTerm(), plan.siteSince());
     return new RecoveryFailed(
         """
         %1$s %2$s
@@ -117,6 +110,15 @@ public record Leftovers(
           2. Run 'tern lose %3$s --accept-data-loss' with the same --stopped.
           3. Run 'tern restore' with --from DISKS and the last backup. It says how to add the standby.
         To give them up instead, repeat tern promote with --accept-data-loss."""
-            .formatted(describe(region, shortfalls), changed, region.name(), guest));
+            .formatted(describe(region, shortfalls), changed, region.name(), guestOption(region)));
+  }
+
+  /** Without it, {@code tern backup} would save the store of the region that held this one. */
+  static String guestOption(Topology.Region region) {
+    Standby plan = region.standby();
+    return plan.siteTerm() == 0
+        ? ""
+        : " --guest guest-%d-site-%d-since-%d"
+            .formatted(region.id(), plan.siteTerm(), plan.siteSince());
   }
 }

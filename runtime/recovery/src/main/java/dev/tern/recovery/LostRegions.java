@@ -3,6 +3,7 @@ package dev.tern.recovery;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.tern.core.directory.LastCopies;
 import dev.tern.core.directory.Topology;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -31,7 +32,7 @@ public final class LostRegions {
                   topology.regions().stream().filter(it -> it.name().equals(name)).toList();
               if (!named.isEmpty() && named.getLast().standing().lost()) {
                 return named.getLast().standing() == Topology.Standing.FENCING
-                    ? fenceAndLose(envoy, fence, sites, topology, named.getLast())
+                    ? fenceAndLose(envoy, fence, sites, leftovers, topology, named.getLast())
                     : completedFuture(topology);
               }
               Topology.Region region = member(topology, name);
@@ -52,7 +53,7 @@ public final class LostRegions {
                         if (possible) {
                           throw promoteInstead(topology, region);
                         }
-                        return fenceAndLose(envoy, fence, sites, topology, region);
+                        return fenceAndLose(envoy, fence, sites, leftovers, topology, region);
                       });
             });
   }
@@ -67,8 +68,10 @@ public final class LostRegions {
       RecoveryClient envoy,
       RegionFence fence,
       StandbySites sites,
+      Leftovers leftovers,
       Topology topology,
       Topology.Region region) {
+    LastCopies left = new LastCopies(leftovers.logs().containsKey(region.id()), false);
     return SiteGuard.alive(envoy, topology, topology.runningOn(topology.siteOf(region).name()))
         .thenCompose(
             alive -> {
@@ -78,11 +81,11 @@ public final class LostRegions {
                     : SiteGuard.wouldStop(alive.getFirst(), topology, region);
               }
               return new Fencing(envoy, fence, topology, region)
-                  .run(() -> envoy.amend(latest -> shun(latest, region)));
+                  .run(() -> envoy.amend(latest -> shun(latest, region, left)));
             })
         .thenCompose(_ -> latest(envoy))
         .thenCompose(fenced -> StandbySeal.attempt(envoy, sites, fenced, region.id()))
-        .thenCompose(_ -> envoy.amend(latest -> lose(latest, region.id())));
+        .thenCompose(spare -> envoy.amend(latest -> lose(latest, region.id(), spare)));
   }
 
   private static RecoveryFailed answers(Topology.Region region) {
@@ -102,7 +105,8 @@ public final class LostRegions {
                 promoted));
   }
 
-  private static List<Topology.Region> shun(Topology topology, Topology.Region fenced) {
+  private static List<Topology.Region> shun(
+      Topology topology, Topology.Region fenced, LastCopies left) {
     Topology.Region region = requireNonNull(topology.region(fenced.id()));
     if (region.standby().siteTerm() != fenced.standby().siteTerm()) {
       throw new RecoveryFailed(
@@ -113,13 +117,15 @@ public final class LostRegions {
       return topology.regions();
     }
     requireOtherActive(topology, region);
-    return topology.with(region.with(Topology.Standing.FENCING, 0)).regions();
+    return topology.with(region.with(Topology.Standing.FENCING, 0).with(left)).regions();
   }
 
-  private static List<Topology.Region> lose(Topology topology, int id) {
+  private static List<Topology.Region> lose(Topology topology, int id, boolean spareIsAhead) {
     Topology.Region region = requireNonNull(topology.region(id));
     return region.standing() == Topology.Standing.FENCING
-        ? topology.with(region.with(Topology.Standing.LOST, 0)).regions()
+        ? topology
+            .with(region.with(Topology.Standing.LOST, 0).with(new LastCopies(false, spareIsAhead)))
+            .regions()
         : topology.regions();
   }
 

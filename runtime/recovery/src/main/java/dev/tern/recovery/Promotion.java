@@ -124,15 +124,22 @@ public final class Promotion {
     return RetryPolicy.retry(
             envoy,
             "reach the standby",
-            () ->
-                rehearsal
-                    .attempt(topology, StandbyTakeover::rehearse)
-                    .thenCompose(_ -> leftovers.allowPromotion(sites, topology, region)))
+            () -> rehearsal.attempt(topology, StandbyTakeover::rehearse))
+        .thenApply(_ -> true)
         .exceptionallyCompose(
             failure ->
-                failure instanceof RecoveryFailed
+                failure.getCause() instanceof RecoveryFailed
                     ? completedFuture(false)
-                    : CompletableFuture.failedFuture(failure));
+                    : CompletableFuture.failedFuture(failure))
+        .thenCompose(
+            whole ->
+                // Holders that have answered are not given up for a later setback.
+                whole
+                    ? RetryPolicy.retry(
+                        envoy,
+                        "compare the standby with the disks, and give it what the spare holds",
+                        () -> leftovers.allowPromotion(sites, topology, region))
+                    : completedFuture(false));
   }
 
   static boolean isReady(Standby plan) {

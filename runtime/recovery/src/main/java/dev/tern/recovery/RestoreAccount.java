@@ -21,9 +21,9 @@ import java.util.stream.IntStream;
 public final class RestoreAccount {
   /** What an operator may give up. */
   public enum Waiver {
-    /** Whatever a lost region's standby holds, and no copy of it does. */
+    /** Whatever a lost region's standby or spare holds, and no copy of the standby does. */
     STANDBY,
-    /** The shards that stopped disks lack, or hold only as they were earlier. */
+    /** The shards that saves of stopped disks lack, or hold only as they were earlier. */
     MISSING_SHARDS
   }
 
@@ -65,6 +65,18 @@ public final class RestoreAccount {
       } else if (unprovedIn(copies, plan) > 0) {
         found.add(unprovedStandby(lost, copies));
       }
+      if (lost.lastCopies().spare()) {
+        found.add(
+            "The spare of %s may hold updates that 'tern lose' could not pass on to the standby, since one of the two did not answer. No restore can read a spare. Once all else is in order, give them up with --without-standby."
+                .formatted(lost.name()));
+      }
+    }
+    if (lost.lastCopies().disks()
+        && own.stream().allMatch(it -> it.disks().standby() != null)
+        && !waived.contains(Waiver.MISSING_SHARDS)) {
+      found.add(
+          "'tern lose' was told of stopped disks of %s, which may hold its last updates, and no backup here is of them. Save them with 'tern backup --stopped NODE.toml%s', and add that with --from. If they are gone, repeat the command with --without-missing-shards."
+              .formatted(lost.name(), Leftovers.guestOption(lost)));
     }
     // What a standby's copy lacks has been asked about above.
     boolean anyOther = own.stream().anyMatch(it -> it.disks().standby() == null || !hadStandby);

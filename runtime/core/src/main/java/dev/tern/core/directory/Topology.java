@@ -71,6 +71,7 @@ public record Topology(
    *     that it can tell its own entry from that of another incarnation of its name
    * @param restore once it is lost, the latest attempt to restore it
    * @param standby where its logs are shipped, and where it runs
+   * @param lastCopies once it is lost, what is left of it besides its standby
    */
   public record Region(
       int id,
@@ -80,10 +81,20 @@ public record Topology(
       List<Address> seeds,
       long token,
       RestoreAttempt restore,
-      Standby standby) {
+      Standby standby,
+      LastCopies lastCopies) {
     public Region(
         int id, String name, Standing standing, int heir, List<Address> seeds, long token) {
-      this(id, name, standing, heir, seeds, token, RestoreAttempt.NONE, Standby.NEVER);
+      this(
+          id,
+          name,
+          standing,
+          heir,
+          seeds,
+          token,
+          RestoreAttempt.NONE,
+          Standby.NEVER,
+          LastCopies.NONE);
     }
 
     public Region(int id, String name, Standing standing, int heir, List<Address> seeds) {
@@ -91,21 +102,34 @@ public record Topology(
     }
 
     public Region with(Standing next, int nextHeir) {
-      return new Region(id, name, next, nextHeir, seeds, token, restore, standby);
+      return new Region(id, name, next, nextHeir, seeds, token, restore, standby, lastCopies);
     }
 
     public Region with(Standby next) {
-      return new Region(id, name, standing, heir, seeds, token, restore, next);
+      return new Region(id, name, standing, heir, seeds, token, restore, next, lastCopies);
+    }
+
+    public Region with(LastCopies more) {
+      return new Region(
+          id, name, standing, heir, seeds, token, restore, standby, lastCopies.and(more));
     }
 
     /** This region in a new cluster, where it runs on the machines of another entry. */
     public Region takenOverBy(Region machines) {
       return new Region(
-          id, name, standing, heir, machines.seeds, machines.token, restore, machines.standby);
+          id,
+          name,
+          standing,
+          heir,
+          machines.seeds,
+          machines.token,
+          restore,
+          machines.standby,
+          LastCopies.NONE);
     }
 
     public Region withSeeds(List<Address> next) {
-      return new Region(id, name, standing, heir, next, token, restore, standby);
+      return new Region(id, name, standing, heir, next, token, restore, standby, lastCopies);
     }
 
     /** Whether it takes part, and on its own machines, so that it can keep another's store. */
@@ -119,7 +143,8 @@ public record Topology(
     }
 
     public Region restoredBy(RestoreAttempt attempt, int nextHeir) {
-      return new Region(id, name, Standing.RECOVERING, nextHeir, seeds, token, attempt, standby);
+      return new Region(
+          id, name, Standing.RECOVERING, nextHeir, seeds, token, attempt, standby, lastCopies);
     }
 
     /**
@@ -434,7 +459,7 @@ public record Topology(
     int id = in.readVarInt();
     String name = in.readString();
     int tag = in.readByte();
-    int standing = tag & ~HAS_STANDBY;
+    int standing = tag & ~(HAS_STANDBY | LastCopies.BITS);
     if (standing < 0 || standing >= Standing.values().length) {
       throw new Malformed("unknown standing of a region");
     }
@@ -446,7 +471,8 @@ public record Topology(
         in.readList(Address::read),
         in.readLong(),
         RestoreAttempt.read(in),
-        tag == standing ? Standby.NEVER : Standby.read(in));
+        (tag & HAS_STANDBY) == 0 ? Standby.NEVER : Standby.read(in),
+        LastCopies.in(tag));
   }
 
   public void write(Output out) {
@@ -461,7 +487,8 @@ public record Topology(
   static void writeRegion(Region region, Output out) {
     boolean hasStandby = !region.standby().equals(Standby.NEVER);
     out.writeVarLong(region.id()).writeString(region.name());
-    out.writeByte(region.standing().ordinal() + (hasStandby ? HAS_STANDBY : 0));
+    out.writeByte(
+        region.standing().ordinal() + (hasStandby ? HAS_STANDBY : 0) + region.lastCopies().bits());
     out.writeVarLong(region.heir())
         .writeList(region.seeds(), Address::write)
         .writeLong(region.token());

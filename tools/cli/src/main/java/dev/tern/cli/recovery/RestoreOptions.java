@@ -49,13 +49,13 @@ public final class RestoreOptions {
   @Option(
       names = "--without-standby",
       description =
-          "Go on though the backups lack a lost region's standby, some of its groups, or its end, since those are destroyed or were never filled. Copies that are given are still used.")
+          "Go on though the backups lack a lost region's standby, some of its groups, its end, or what only its spare holds, since those are destroyed or were never filled. Copies that are given are still used.")
   boolean withoutStandby;
 
   @Option(
       names = "--without-missing-shards",
       description =
-          "Go on though stopped disks lack some shards, since no other disk is left. Those go back to an earlier backup, or start afresh.")
+          "Go on though stopped disks lack some shards, or those that 'tern lose' was told of are gone. Those go back to an earlier backup, or start afresh.")
   boolean withoutMissingShards;
 
   public boolean typesUnchanged() {
