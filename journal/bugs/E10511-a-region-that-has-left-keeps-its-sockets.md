@@ -1,15 +1,15 @@
-# E10511. A promoted region that has left keeps its sockets, and says that it is ready
-
-**Open.**
+# E10511. A promoted region that had left kept its sockets, and said that it was ready
 
 **Found by** a test that built and ran a game from outside, as a studio would.
 
-**Showed** After a promoted region has left, its nodes run on in their holder. `/readyz` is 200, though new sockets are refused.
-If shared updates were under way and the holder paused for 5 s, every call there fails too. Open watches go stale and never end, and friends see the player offline. Without those two, that came in one run of six.
+**Showed** After a promoted region had left, its nodes ran on in their holder. `/readyz` was 200, though new sockets were refused.
+If shared updates were under way and the holder paused for 5 s, every call there failed too. Open watches went stale and never ended, and friends saw the player offline.
 
-**Cause** `GuestStores.wanted` keeps the guest, and `NodeOperations.routingGaps` ignores that its region is gone.
-Its standby has ended, so `StandbyGate` seems to hold all output after the next write. That part was not traced.
+**Cause** There were two, and both held for any region that leaves. Its holders end their guest stores, but its plan still named them. So after its next write, `StandbyGate` held all that it sent abroad, for good. And neither the sockets nor `/readyz` looked at the region's standing.
 
-**Left to try** No fix was tried. Close the sockets and fail `/readyz` once the region has left, and dismiss the guest after a while.
+**Fix** The change of topology that ends a leave also turns the region's standby off, which opens the gate. Each gateway then ends its watches with the reason, and closes its sockets within 8 s. `/readyz` says that the region has left.
+The nodes still run and pass calls on, since only they tell an operator that the leave is done.
 
-**Test** `./tern bugs E10511` is expected to fail.
+**Cost** A balancer drops those nodes, so the request that reports on a leave must go to a host itself.
+
+**Test** `LeftRegionGateTest`, for which the simulator now ends such guest stores too, and the end of `StandbyIT`.

@@ -4,6 +4,7 @@ import dev.tern.core.Limits;
 import dev.tern.core.cluster.MembershipStatus;
 import dev.tern.core.cluster.RemoteRoutes;
 import dev.tern.core.cluster.Routes;
+import dev.tern.core.directory.Topology;
 import dev.tern.core.effects.DeadLetterOrder;
 import dev.tern.core.port.Address;
 import dev.tern.core.schema.Catalog;
@@ -142,6 +143,9 @@ final class NodeOperations implements OperatorApi {
     }
     if (routes.region() == 0) {
       return List.of("the region is not in the topology yet");
+    }
+    if (routes.topology().is(routes.region(), Topology.Standing.LEFT)) {
+      return List.of(REGION_LEFT);
     }
     if (routes instanceof RemoteRoutes remote && remote.isolated()) {
       return List.of(CUT_OFF);

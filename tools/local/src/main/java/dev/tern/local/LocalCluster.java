@@ -266,6 +266,10 @@ public final class LocalCluster {
     new Readiness(this).await(expectedToRun(), NodeAdmin::strictlyReady);
   }
 
+  boolean isLeaving(String region) {
+    return folder.read().leaving.contains(region);
+  }
+
   private List<String> expectedToRun() {
     return nodes().stream()
         .filter(node -> node.state() == NodeState.RUNNING || node.state() == NodeState.CRASHED)

@@ -2,6 +2,7 @@ package dev.tern.local;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.tern.server.http.OperatorApi;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
@@ -23,8 +24,7 @@ record Readiness(LocalCluster cluster) {
               waiting.stream().map(cluster::node).forEach(Readiness::requireAlive);
               // One slow node is enough to keep waiting, so the others need not be troubled
               // meanwhile.
-              while (!waiting.isEmpty()
-                  && probe.test(new NodeAdmin(cluster.node(waiting.getFirst())))) {
+              while (!waiting.isEmpty() && passes(cluster.node(waiting.getFirst()), probe)) {
                 waiting.removeFirst();
               }
               return waiting.isEmpty();
@@ -36,6 +36,14 @@ record Readiness(LocalCluster cluster) {
           "is not ready after %d s, and its /readyz says %s"
               .formatted(LIMIT.toSeconds(), new NodeAdmin(late).readiness()));
     }
+  }
+
+  /** A leave may have ended while no command watched it, and its nodes are then never ready. */
+  private boolean passes(LocalNode node, Predicate<NodeAdmin> probe) {
+    NodeAdmin admin = new NodeAdmin(node);
+    return probe.test(admin)
+        || (cluster.isLeaving(node.region())
+            && admin.readiness().contains(OperatorApi.REGION_LEFT));
   }
 
   private static void requireAlive(LocalNode node) {

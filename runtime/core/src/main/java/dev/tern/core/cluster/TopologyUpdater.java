@@ -291,7 +291,10 @@ final class TopologyUpdater {
       Optional<String> duty = new SiteDuties(topology, own).beforeLeaving();
       problem = duty.map(it -> "The region cannot finish leaving: " + it + ".").orElse("");
       if (duty.isEmpty()) {
-        return own.with(Standing.LEFT, own.heir());
+        // Its holders end their guest stores now, so a new term must excuse them.
+        Standby plan = own.standby();
+        return own.with(Standing.LEFT, own.heir())
+            .with(plan.phase() == Standby.Phase.OFF ? plan : plan.off());
       }
     }
     if (!own.standing().gone() && roll.steadyMs() >= RESEED_AFTER_MS) {

@@ -114,7 +114,7 @@ Connection: close\r
                           budget,
                           new Fanout(gateway.endpoint()),
                           players,
-                          new OpenSockets(gateway.endpoint()),
+                          new OpenSockets(gateway.endpoint()).closingOnceLeft(gateway.routes()),
                           new BeatRounds(gateway.endpoint()),
                           transport.newPacerOn(gateway.endpoint()));
                   return new Router(

@@ -1,15 +1,19 @@
 package dev.tern.server.http;
 
+import dev.tern.core.cluster.Routes;
+import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Loop;
 import it.unimi.dsi.fastutil.objects.Object2LongLinkedOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /**
  * One loop's WebSockets. It looks at each now and then, and at many in one turn, since waking for
- * one costs more than writing to it. When the node stops, it sends them away a few at a time, so
- * that they do not all arrive at the other nodes at once. Use it only on its loop.
+ * one costs more than writing to it. When the node stops or its region has left, it sends them away
+ * a few at a time, so that they do not all arrive at the other nodes at once. Use it only on its
+ * loop.
  */
 final class OpenSockets {
   static final long LOOK_EVERY_MS = 20_000;
@@ -29,9 +33,24 @@ final class OpenSockets {
   private final CompletableFuture<Void> gone = new CompletableFuture<>();
   private boolean stopping;
   private boolean looking;
+  private int leftRegion;
 
   OpenSockets(Loop loop) {
     this.loop = loop;
+  }
+
+  /** Any thread may call it. A node with no store may come to serve a later region of its name. */
+  OpenSockets closingOnceLeft(Routes routes) {
+    Runnable look =
+        () -> {
+          if (routes.region() != leftRegion
+              && routes.topology().is(routes.region(), Topology.Standing.LEFT)) {
+            leftRegion = routes.region();
+            sendAllAway(SocketConnection::leaveWithRegion);
+          }
+        };
+    loop.execute(() -> routes.onChange(() -> loop.execute(look)));
+    return this;
   }
 
   void add(SocketConnection socket) {
@@ -55,20 +74,24 @@ final class OpenSockets {
         () -> {
           if (!stopping) {
             stopping = true;
-            long aRound = Math.max(LEAST_A_ROUND, Math.ceilDiv(open.size(), SPREAD_MS / ROUND_MS));
-            sendAway(new ArrayDeque<>(open.keySet()), aRound);
+            sendAllAway(SocketConnection::goAway);
             noteIfGone();
           }
         });
     return gone.copy();
   }
 
-  private void sendAway(Queue<SocketConnection> left, long aRound) {
+  private void sendAllAway(Consumer<SocketConnection> how) {
+    long aRound = Math.max(LEAST_A_ROUND, Math.ceilDiv(open.size(), SPREAD_MS / ROUND_MS));
+    sendAway(new ArrayDeque<>(open.keySet()), aRound, how);
+  }
+
+  private void sendAway(Queue<SocketConnection> left, long aRound, Consumer<SocketConnection> how) {
     for (int i = 0; i < aRound && !left.isEmpty(); i++) {
-      left.remove().goAway();
+      how.accept(left.remove());
     }
     if (!left.isEmpty()) {
-      loop.scheduleMs(ROUND_MS, () -> sendAway(left, aRound));
+      loop.scheduleMs(ROUND_MS, () -> sendAway(left, aRound, how));
     }
   }
 

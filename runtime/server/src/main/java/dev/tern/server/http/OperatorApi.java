@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * IllegalArgumentException} means that the request is wrong; any other failure is worth a retry.
  */
 public interface OperatorApi {
+  /** Why a node that is otherwise sound will never be ready again. */
+  String REGION_LEFT = "this node's region has left; call another";
+
   /** How far a long operation has come. Asking again is harmless, and is how one waits. */
   record Progress(boolean done, String progress) {}
 

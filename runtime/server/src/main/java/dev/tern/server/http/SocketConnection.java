@@ -1,5 +1,6 @@
 package dev.tern.server.http;
 
+import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Utf8;
 import dev.tern.core.access.VerifiedToken;
 import dev.tern.transport.Endpoint;
@@ -217,11 +218,17 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
 
   /** Closes the socket because the node is stopping, once its calls have their first answers. */
   void goAway() {
-    session.finish(
-        () ->
-            close(
-                WebSocketCloseStatus.ENDPOINT_UNAVAILABLE,
-                "this node is stopping; connect to another"));
+    goAway("this node is stopping; connect to another");
+  }
+
+  /** The same because its region has left, where no node could go on with its watches. */
+  void leaveWithRegion() {
+    session.endWatches(new Answer.Refused(Answer.Cause.REGION_LEAVING, OperatorApi.REGION_LEFT));
+    goAway(OperatorApi.REGION_LEFT);
+  }
+
+  private void goAway(String reason) {
+    session.finish(() -> close(WebSocketCloseStatus.ENDPOINT_UNAVAILABLE, reason));
     if (!closing) {
       loop.scheduleMs(SERVE_ON_MS, session::refuseMore);
       if (heartbeatId != null) {

@@ -123,6 +123,12 @@ final class SocketSession {
     List.copyOf(watches.keySet()).forEach(this::unwatch);
   }
 
+  /** Ends each watch, and tells the client why. */
+  void endWatches(Answer why) {
+    Map.copyOf(watches)
+        .forEach((id, it) -> changed(id, it.query().method(), Change.ending(0, why)));
+  }
+
   void refuseMore() {
     refusing = true;
   }

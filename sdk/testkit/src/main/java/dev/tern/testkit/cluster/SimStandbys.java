@@ -55,7 +55,12 @@ public final class SimStandbys {
         region.standby(),
         () -> known.getOrDefault(from, Topology.EMPTY),
         ways.computeIfAbsent(from, _ -> new HashMap<>()),
-        holder -> guestStore(region, holder));
+        holder -> hasLeft(region) ? null : guestStore(region, holder));
+  }
+
+  /** Its holders then end their guest stores. */
+  private boolean hasLeft(Topology.Region region) {
+    return cluster.directory.topology().is(region.id(), Topology.Standing.LEFT);
   }
 
   /** What a holder keeps of a region, if it has begun to. */
