@@ -73,5 +73,5 @@ The recount of that board of a million took 2.2 s. A quick rank agreed with the 
 
 - A lookup in an index of a million is twenty times slower than in one of a thousand. It was not profiled.
 - The most that a board and an index hold was worked out from the size of a state, and not tried.
-- Kills, cuts, deploys and restores were tried only in the simulator, and the matchmaker met no restore. Only the board met the restore of one region, which can also take back an index's entries or one side of a friendship.
+- Kills, cuts, deploys and restores were tried only in the simulator. The board and the friends met [the restore of one region](bugs/N1-a-restore-left-game-parts-at-odds.md), which can also take back an index's entries.
 - The sample's `Citizen` leaves out the matchmaker. `./tern node` hosts the sample beside a game, and so would meet two providers of `MatchRules`.

@@ -7,6 +7,8 @@ import dev.tern.api.Tern;
 import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.caller.Caller;
+import dev.tern.core.data.ActorRow;
+import dev.tern.core.state.StateRestore;
 import dev.tern.parts.BoardCollectorRef;
 import dev.tern.parts.BoardCollectorType;
 import dev.tern.parts.BoardPartitionRef;
@@ -37,6 +39,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The library of game parts, through restores. */
 final class RestoredPartsTest {
@@ -73,7 +76,7 @@ final class RestoredPartsTest {
   /** The south alone has the named actors, and no score is posted after the restore. */
   @ParameterizedTest
   @ValueSource(strings = {"partitions", "collector and tallies"})
-  void quickRanksAreRightAgainAfterTheLossOfABoards(String lost) {
+  void ranksAreRightAtOnceAndSoonQuickAgainAfterTheLossOfABoards(String lost) {
     Tern ofPartitions = lost.equals("partitions") ? south : west;
     await(
         IntStream.range(0, 256)
@@ -85,9 +88,10 @@ final class RestoredPartsTest {
     post(ofPartitions, 20, 40);
 
     restoreSouth(backup);
+    int kept = lost.equals("partitions") ? 20 : 40;
+    assertThat(await(BOARD.rowOf(west, "p0"))).contains(new SeasonBoard.Row(kept, "p0", 0));
     drill.world.runForMs(150_000);
 
-    int kept = lost.equals("partitions") ? 20 : 40;
     assertThat(await(BOARD.top(west, 99))).hasSize(kept);
     assertThat(await(BOARD.rowOf(west, "p0"))).contains(new SeasonBoard.Row(kept, "p0", 0));
     assertThat(await(BoardTallyRef.of(west, "s.0").countAbove(0))).isPresent();
@@ -108,6 +112,55 @@ final class RestoredPartsTest {
     drill.world.runForMs(200_000);
 
     assertThat(await(BOARD.rowOf(west, "p0"))).contains(new SeasonBoard.Row(3, "p0", 0));
+  }
+
+  @Test
+  @ExpectedToFail("O12703")
+  void ranksAreRightAtOnceAfterAnOperatorPutsBackOnePartition() {
+    String key = BOARD.post("ana", 2).key();
+    await(List.of(BOARD.post(west, "ana", 2), BOARD.post(west, "bo", 1)));
+    drill.world.runForMs(5000);
+    ActorRow earlier = await(drill.reader().get(BoardPartitionType.INSTANCE, key, true));
+    await(BOARD.remove(west, "ana"));
+    drill.world.runForMs(5000);
+    ActorRow now = await(drill.reader().get(BoardPartitionType.INSTANCE, key, true));
+
+    Request back =
+        new StateRestore(BoardPartitionType.INSTANCE).request(now, earlier, now.version());
+    await(drill.reader().call(back));
+    drill.world.runForMs(5000);
+
+    assertThat(await(BOARD.rowOf(west, "bo"))).contains(new SeasonBoard.Row(2, "bo", 1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aFriendshipThatARestoreLeftWithOneSideEndsAsThatPlayerComes(boolean wasMadeSince) {
+    FriendListRef ana = FriendListRef.of(south, "ana");
+    FriendListRef bo = FriendListRef.of(west, "bo");
+    await(List.of(ana.remove("nobody"), bo.add("ana")));
+    if (!wasMadeSince) {
+      await(ana.add("bo"));
+    }
+    drill.world.runForMs(5000);
+    BackupFolder backup = drill.backUp(folder);
+    await(wasMadeSince ? ana.add("bo") : bo.remove("ana"));
+    drill.world.runForMs(5000);
+    restoreSouth(backup);
+    String believer = wasMadeSince ? "bo" : "ana";
+    String other = wasMadeSince ? "ana" : "bo";
+
+    var _ =
+        drill
+            .client("west")
+            .caller()
+            .watch(FriendListRef.Requests.attend(believer, believer), _ -> {});
+    drill.world.runForMs(5000);
+
+    assertThat(await(FriendListRef.of(west, believer).all()))
+        .isEqualTo(Map.of(other, Relation.INVITED));
+    assertThat(await(FriendListRef.of(west, other).all()))
+        .isEqualTo(Map.of(believer, Relation.INVITING));
   }
 
   @Test

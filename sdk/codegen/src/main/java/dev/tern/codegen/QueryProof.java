@@ -144,7 +144,7 @@ final class QueryProof {
     Set<String> seen = new HashSet<>();
     while (!called.isEmpty()) {
       String name = called.remove();
-      mayVary |= name.equals("now") || name.equals("random");
+      mayVary |= name.equals("now") || name.equals("random") || name.equals("restoreEra");
       for (ExecutableElement method :
           seen.add(name) ? methodsNamed(name).toList() : List.<ExecutableElement>of()) {
         if (obstacleIn(method, actor, called) instanceof TreePath obstacle) {

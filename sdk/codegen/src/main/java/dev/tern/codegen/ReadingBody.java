@@ -59,7 +59,7 @@ final class ReadingBody extends TreeScanner<Void, Void> {
           ordinal key now isBefore isAfter toEpochMilli clone after cardinality nextSetBit signum
           multiply subtract divide negate setScale longValue intValue doubleValue toPlainString
           plus minus plusDays minusDays atZone toLocalDate toInstant scoreOf rankOf countAbove
-          range""");
+          range restoreEra""");
 
   private static final Set<String> COLLECTIONS =
       words("ArrayList ArrayDeque LinkedHashMap LinkedHashSet TreeMap TreeSet");

@@ -7,15 +7,18 @@ import dev.tern.api.Internal;
 import dev.tern.api.Recurrence;
 import dev.tern.api.Update;
 import dev.tern.api.UpdateContext;
+import dev.tern.api.spi.RestoreEra;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /**
  * Gathers the changes of a board's partitions, so that its large tallies change seldom. If it ever
- * disagrees with either, it begins a new round, in which all scores are counted afresh.
+ * disagrees with either, or hears of a restore, it begins a new round, in which all scores are
+ * counted afresh.
  */
 @Actor(Instances.SINGLE)
 public class BoardCollector {
@@ -24,6 +27,10 @@ public class BoardCollector {
 
   private ScoreChanges untold = ScoreChanges.none();
   private int round;
+
+  /** The {@link RestoreEra} in which that began. */
+  private int era;
+
   private long[] partitionChecksums = new long[SeasonBoard.PARTITIONS];
   private long[] tallyChecksums = new long[BoardTally.COUNT];
 
@@ -52,7 +59,9 @@ public class BoardCollector {
       return;
     }
     partitionChecksums[partition] += report.changes().checksum();
-    if (!isOfRound || partitionChecksums[partition] != report.checksum()) {
+    if (!isOfRound
+        || era < RestoreEra.of(context)
+        || partitionChecksums[partition] != report.checksum()) {
       recount(context);
       return;
     }
@@ -88,6 +97,10 @@ public class BoardCollector {
   @Internal
   @Update
   public void check(UpdateContext context) {
+    if (era < RestoreEra.of(context)) {
+      recount(context);
+      return;
+    }
     for (int i = 0; i < SeasonBoard.PARTITIONS; i++) {
       // One that seems empty speaks up if it is not. Letters to one that is cut off must not pile
       // up.
@@ -107,6 +120,7 @@ public class BoardCollector {
   @Update
   public void recount(UpdateContext context) {
     round++;
+    era = Math.max(era, RestoreEra.of(context));
     untold = ScoreChanges.none();
     Arrays.fill(partitionChecksums, 0);
     Arrays.fill(tallyChecksums, 0);
@@ -136,7 +150,9 @@ public class BoardCollector {
       if (evenOfNothing || !share.isEmpty()) {
         context.send(
             BoardTallyRef.to(context.key() + "." + tally)
-                .count(new ScoreReport(round, share, tallyChecksums[tally], isWhole())));
+                .count(
+                    new ScoreReport(round, share, tallyChecksums[tally], isWhole()),
+                    Optional.of(era)));
       }
     }
     untold = ScoreChanges.none();

@@ -1,11 +1,14 @@
 package dev.tern.parts;
 
 import dev.tern.api.Actor;
+import dev.tern.api.Added;
+import dev.tern.api.Context;
 import dev.tern.api.Instances;
 import dev.tern.api.Internal;
 import dev.tern.api.Query;
 import dev.tern.api.Update;
 import dev.tern.api.UpdateContext;
+import dev.tern.api.spi.RestoreEra;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Map;
@@ -31,9 +34,13 @@ public class BoardTally {
   private long checksum;
   private boolean isWhole = true;
 
+  /** The {@link RestoreEra} in which its round began. */
+  private int era;
+
   @Internal
   @Update
-  public void count(UpdateContext context, ScoreReport report) {
+  public void count(UpdateContext context, ScoreReport report, @Added Optional<Integer> roundsEra) {
+    era = roundsEra.orElse(0);
     if (report.round() != round) {
       round = report.round();
       checksum = 0;
@@ -77,15 +84,17 @@ public class BoardTally {
     sumBlocks();
   }
 
-  /** Empty during a recount. */
+  /** Empty during a recount, and from a restore until the next. */
   @Query
-  public Optional<Integer> countAbove(long score) {
+  public Optional<Integer> countAbove(Context context, long score) {
     int place = placeOf(score);
     int above = beforeBlock[place / BLOCK];
     for (int i = place / BLOCK * BLOCK; i < place; i++) {
       above += counts[i];
     }
-    return isWhole ? Optional.of(above) : Optional.empty();
+    // Spelled out, so that the compiler can prove that this only reads.
+    boolean isOutdated = context instanceof RestoreEra it && era < it.restoreEra();
+    return isWhole && !isOutdated ? Optional.of(above) : Optional.empty();
   }
 
   private void sumBlocks() {

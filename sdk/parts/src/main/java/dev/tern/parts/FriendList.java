@@ -8,6 +8,7 @@ import dev.tern.api.Query;
 import dev.tern.api.Rejected;
 import dev.tern.api.Update;
 import dev.tern.api.UpdateContext;
+import dev.tern.api.spi.RestoreEra;
 import java.util.NavigableSet;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -39,6 +40,9 @@ public class FriendList {
   private final NavigableSet<String> addedBy = new TreeSet<>();
   private final NavigableSet<String> online = new TreeSet<>();
   private boolean isOnline;
+
+  /** The {@link RestoreEra} in which it last asked the others how they stand. */
+  private int era;
 
   /** Invites a player, or accepts his invitation. */
   @Update
@@ -87,6 +91,25 @@ public class FriendList {
       throw new Rejected("a player attends only his own list");
     }
     setOnline(context, true);
+    if (era < RestoreEra.of(context)) {
+      era = RestoreEra.of(context);
+      context.send(FriendListRef.self().askAll());
+    }
+  }
+
+  /** A restore may have taken back this list or another, and no letter tells of that. */
+  @Internal
+  @Update
+  public void askAll(UpdateContext context) {
+    added.forEach(it -> context.send(FriendListRef.to(it).askedBy(context.key())));
+  }
+
+  /** The other has added this player. */
+  @Internal
+  @Update
+  public void askedBy(UpdateContext context, String other) {
+    heard(context, other, true, online.contains(other));
+    tell(context, other);
   }
 
   @Internal

@@ -30,12 +30,19 @@ public class Matchmaker {
   private static final int MOST_PLAYERS_A_ROUND = 1000;
 
   private static final Duration ROUND = Duration.ofMillis(250);
+
+  /** To set the tick puts off the next round, so a busy queue must not do that for each ticket. */
+  private static final Duration TICK_TRUSTED = Duration.ofSeconds(2);
+
   private static final String TICK = "round";
 
   record Ticket(String player, int skill, Instant since) {}
 
   private final transient MatchRules rules;
   private final Map<String, Ticket> tickets = new LinkedHashMap<>();
+
+  /** An operator can put back a state with tickets, and that brings back no tick. */
+  private Instant tickTrustedUntil = Instant.EPOCH;
 
   public Matchmaker(MatchRules rules) {
     this.rules = rules;
@@ -51,8 +58,9 @@ public class Matchmaker {
     if (earlier == null && tickets.size() >= MOST_TICKETS) {
       throw new Rejected("the queue is full; try again, or use more queues");
     }
-    if (tickets.isEmpty()) {
+    if (tickets.isEmpty() || !context.now().isBefore(tickTrustedUntil)) {
       context.repeat(TICK, Recurrence.every(ROUND), MatchmakerRef.self().round());
+      tickTrustedUntil = context.now().plus(TICK_TRUSTED);
     }
     tickets.put(
         player, new Ticket(player, skill, earlier == null ? context.now() : earlier.since()));

@@ -184,6 +184,14 @@ final class GamePartsTest {
     assertThat(queue.isWaiting("f").join()).isFalse();
   }
 
+  /** Or each rank would decode four large states. */
+  @Test
+  void aTallysQueryIsProvedOnlyToRead() {
+    int query = BoardTallyRef.Requests.countAbove("s.0", 0).method().id();
+
+    assertThat(BoardTallyType.INSTANCE.onlyReads(query)).isTrue();
+  }
+
   @Test
   void aBoardRanksAsAModelDoes() {
     SeasonBoard board = new SeasonBoard("s1", Instant.MAX);

@@ -63,7 +63,8 @@ public record HostContext(
     HostThresholds thresholds) {
   /** A state as an object that runs on this host. */
   public LiveState instantiate(ActorType<?> type, ActorId id, byte[] state, long version) {
-    return new LiveState(type, id, state, version, this::deployed, scratch, failures);
+    return new LiveState(type, id, state, version, this::deployed, scratch, failures)
+        .inEra(() -> cluster.topology().era());
   }
 
   public RegionClock regionClock() {

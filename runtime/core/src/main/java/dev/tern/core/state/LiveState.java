@@ -13,6 +13,7 @@ import dev.tern.core.Limits;
 import dev.tern.core.schema.SchemaHistory;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -108,6 +109,12 @@ public final class LiveState {
   /** The same, for the region that the keys of a single-instance actor's updates are to name. */
   public void mintKeysIn(int region) {
     context.birthRegion = region;
+  }
+
+  /** Says where its contexts learn the {@link dev.tern.api.spi.RestoreEra}. */
+  public LiveState inEra(IntSupplier era) {
+    context.restoreEra = era;
+    return this;
   }
 
   /** Stops sharing the scratch buffer, so that this object can be lent to another thread. */

@@ -5,6 +5,7 @@ import dev.tern.api.Recurrence;
 import dev.tern.api.UpdateContext;
 import dev.tern.api.spi.EventFloor;
 import dev.tern.api.spi.Output;
+import dev.tern.api.spi.RestoreEra;
 import dev.tern.api.spi.Utf8;
 import dev.tern.core.ActorId;
 import dev.tern.core.CallId;
@@ -15,6 +16,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.IntSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * What one run of a method sees of the world, and what it has asked for. It only takes notes. What
  * it objects to depends on the update alone, so that every copy objects alike.
  */
-final class TurnContext implements UpdateContext, EventFloor {
+final class TurnContext implements UpdateContext, EventFloor, RestoreEra {
   private static final Duration LONGEST_TIMER = Duration.ofMinutes(10);
   private static final Duration LONGEST_REMINDER = Duration.ofDays(100 * 365);
   private static final int MAX_FALLBACKS = 8;
@@ -40,6 +42,8 @@ final class TurnContext implements UpdateContext, EventFloor {
 
   /** Of the keys that it mints, or 0 for none. */
   int birthRegion;
+
+  IntSupplier restoreEra = () -> 0;
 
   private boolean deletes;
   private boolean clears;
@@ -136,6 +140,11 @@ final class TurnContext implements UpdateContext, EventFloor {
     if (floors != null) {
       eventFloor = Math.max(eventFloor, floors.takeEventsBack());
     }
+  }
+
+  @Override
+  public int restoreEra() {
+    return restoreEra.getAsInt();
   }
 
   @Override

@@ -8,6 +8,7 @@ import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.EventFloor;
 import dev.tern.api.spi.Input;
 import dev.tern.api.spi.Output;
+import dev.tern.api.spi.RestoreEra;
 import dev.tern.core.CallId;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
@@ -69,6 +70,7 @@ final class Replays {
       String key,
       Instant now,
       long eventFloor,
+      int restoreEra,
       long seed,
       List<String> minted) {
 
@@ -83,6 +85,7 @@ final class Replays {
                 case "key" -> key;
                 case "now" -> now;
                 case "eventFloor" -> eventFloor;
+                case "restoreEra" -> restoreEra;
                 case "published" -> real == null ? null : forward(real, called, with);
                 case "random" -> random;
                 case "mintKey" -> {
@@ -260,6 +263,7 @@ final class Replays {
               context.key(),
               context.now(),
               context instanceof EventFloor it ? it.eventFloor() : 0,
+              RestoreEra.of(context),
               context.random().nextLong(),
               new ArrayList<>(0));
       bytes += OVERHEAD_BYTES + 2L * turn.before().length;
