@@ -13,6 +13,6 @@ After a restore the letters got their `orElse` (O11203) and the tasks were told 
 A letter to herself loses its arguments, and still passes on to a fallback for another. A task that waits for an unfinished one of hers is listed as stuck, and the restore names a trade that held her.
 
 **Cost** A task that needs a dropped result is listed as stuck. A dead letter keeps its arguments, which are meant for another, until it is retried or dropped.
-The copies of a multi-instance actor are still dropped whole, with their verdicts on clients' numbered updates.
+The copies of a multi-instance actor are still dropped whole, with their verdicts on clients' numbered updates: see [O12704](O12704-an-erased-actors-update-passed-for-lost.md).
 
 **Test** `ErasedBrokerTest` sends coins through a broker by letters, tasks, trades and a multi-instance actor. Each must end in one place or be named, and the broker's secret be in none of its rows.

@@ -11,6 +11,7 @@ import dev.tern.core.ownership.OwnershipHeader;
 import dev.tern.core.ownership.OwnershipHeader.Standing;
 import dev.tern.core.recovery.LocationReport;
 import dev.tern.core.shard.ShardFlags;
+import dev.tern.core.shard.ShardMeta;
 import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.standby.StandbyGroup;
 import dev.tern.core.state.LiveState;
@@ -127,9 +128,18 @@ final class CutShard {
     under(StoreKeys.memories(actor), rows)
         .forEach(
             (key, value) -> ErasureMark.memory(new Store.Entry(key, value)).ifPresent(kept::add));
+    if (hasCopy(actor, rows)) {
+      // The verdicts go with the copy, and an update that was applied must not pass for lost.
+      kept.add(ShardMeta.writingOffReceipts(rows));
+    }
     StoreKeys.allOf(actor).forEach(prefix -> under(prefix, rows).clear());
     kept.add(new Store.Entry(ShardFlags.Flag.ERASURES.key(), StoredState.NO_BYTES));
     kept.forEach(it -> rows.put(it.key(), it.value()));
+  }
+
+  private static boolean hasCopy(ActorId actor, NavigableMap<byte[], byte[]> rows) {
+    return rows.containsKey(StoreKeys.image(StoreKeys.Role.COPY, actor))
+        || !under(StoreKeys.outbox(StoreKeys.Role.COPY, actor), rows).isEmpty();
   }
 
   /** What takes the place of a stored actor or pointer, and what has the shard's owner wake it. */

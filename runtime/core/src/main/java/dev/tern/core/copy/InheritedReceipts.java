@@ -129,9 +129,11 @@ public final class InheritedReceipts {
   /**
    * The time against which a shard's receipts are {@link #recent}. A receipt that was issued in a
    * lull bears too early a time, but its update cannot have been journaled before the lull ended.
+   * None is recent that has been written off.
    */
   static long judgingTimeS(Shard shard) {
-    return shard.meta().beforeAnyLull(shard.clockS() - RECENT_S) + RECENT_S;
+    long oldS = shard.meta().beforeAnyLull(shard.clockS() - RECENT_S);
+    return Math.max(oldS, shard.meta().writtenOffS()) + RECENT_S;
   }
 
   /** The leaving shard's clock, to be bequeathed last. {@code beganS} is on the heir's clock. */

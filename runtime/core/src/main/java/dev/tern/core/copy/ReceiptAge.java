@@ -33,9 +33,7 @@ final class ReceiptAge {
   }
 
   private static long byAgeS(Shard shard) {
-    return Math.max(
-        shard.meta().writtenOffS(),
-        InheritedReceipts.judgingTimeS(shard) - InheritedReceipts.RECENT_S);
+    return InheritedReceipts.judgingTimeS(shard) - InheritedReceipts.RECENT_S;
   }
 
   private static boolean standsStill(Shard shard) {

@@ -12,6 +12,7 @@ import dev.tern.core.store.Store;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.NavigableMap;
 
 /** What a shard stores about itself, as of its open batch. Every change saves the clock too. */
 public final class ShardMeta {
@@ -142,6 +143,31 @@ public final class ShardMeta {
       return window;
     }
 
+    private Stored writtenOff() {
+      return new Stored(
+          clockS,
+          hasMemories,
+          heir,
+          topologyVersion,
+          estateFetched,
+          receiptCapS,
+          earlierCapS,
+          lulls,
+          restoreWindow,
+          receiptCapS,
+          outageCountsUntilS,
+          unnotedMarksUntilS,
+          forgottenDays,
+          lossWindow,
+          coldStart,
+          forgottenThroughMs,
+          keysForgottenThroughMs,
+          dateMs,
+          leaps,
+          seenLeaps,
+          expiryTerms);
+    }
+
     byte[] toBytes() {
       return new Output()
           .writeVarLong(clockS)
@@ -216,6 +242,18 @@ public final class ShardMeta {
     Stored stored = storedIn(entries);
     return ForgottenCalls.entries(
         stored.forgottenThroughMs(), stored.keysForgottenThroughMs(), stored.leaps());
+  }
+
+  /**
+   * The row by which a shard of these rows writes off all its receipts so far. One that has left no
+   * trace is then not called lost.
+   */
+  public static Store.Entry writingOffReceipts(NavigableMap<byte[], byte[]> rowsByKey) {
+    Stored stored =
+        rowsByKey.get(StoreKeys.META) instanceof byte[] it
+            ? Stored.read(new Input(it))
+            : Stored.FRESH;
+    return new Store.Entry(StoreKeys.META, stored.writtenOff().toBytes());
   }
 
   static Stored storedIn(List<Store.Entry> entries) {
