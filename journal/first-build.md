@@ -28,5 +28,5 @@ No record says which fields were added before format 5. So after more than one s
 ## What is left
 
 - Values are recorded up to 32 KiB in all. Of each further one only a digest is, and a build that changes it is refused. One that no two new objects have alike is left out, since every build would be.
-- A cluster that a release of format 6 or 7 took over has no record that it is so old. A state that lacks such a field reads the initial value of the build that runs, as it always has. To refuse it would keep old data from opening.
+- A cluster that a release of format 6 or 7 took over has no record that it is so old. Its values are [presumed at the upgrade to format 9](bugs/D113-a-new-initial-value-changed-stored-actors.md#what-is-left), from the build that then runs.
 - Nothing can check the operator's word.

@@ -1,11 +1,24 @@
 # D113. A new initial value of an added field changed the actors that were stored without it
 
-**Fixed.**
+**Partly fixed.** No fix is possible for [what is left](#what-is-left).
 
-Fixed. The first node to record a build makes the value once, and its bytes stay in the history: see [the design](../missing-values.md). `ChangedByABuildTest#orIsHandedToAnotherConstructor` failed before,
+The first node to record a build makes the value once, and its bytes stay in the history: see [the design](../missing-values.md). `ChangedByABuildTest#orIsHandedToAnotherConstructor` failed before,
 and `AddedFieldsTest` has the other cases. Disk format 5 named the added fields without their values, so the first build under this release gives them.
 
-The rest of this page is the history of the earlier fix, which is gone.
+A cluster that a release of format 6 or 7 took over does not show that it is so old. So at the upgrade to format 9, every cluster that has had two schemas records the initial value of each field that has no entry, within 32 KiB.
+Those values are only presumed to be needed, so no build or restore is refused for one: a large one is not recorded, and where two classes become one the first stands. `UpgradeCheckTest#soDoesOneInAClusterThatALaterReleaseTookOverWithoutRecordingIt` failed before.
+It costs such a cluster a path and a value for each field of a class, in its topology, and one run of a constructor for each.
+
+## What is left
+
+In such a cluster, the build that first runs under this release decides the value. If that build changes it, or a large one changes later, a state that lacks the field changes with it. `#evenIfTheBuildThatComesWithThisReleaseChangesIt` is expected to fail.
+
+Take two clusters with the same disks, of which one ran `wear = 100` and the other `wear = 7`. Neither value was ever stored, and the old code is gone. Given one new build, Tern does the same in both, and is wrong in one.
+It could only refuse, and it cannot tell these clusters from any other that has had two schemas. That would refuse nearly every upgrade, and every change of a large initial value, both of which the manual allows.
+
+## The earlier fix
+
+The rest of this page is the history of a fix that is gone.
 
 **Showed** A class gained `int wear = 100`, and a later build made that 7. An actor that had had no update since the first build showed 100 and then 7, at the same version.
 
@@ -35,4 +48,3 @@ Without such a history, going back was refused. In one more run, the rollout of 
 **Since then** [the first build after such a release may change no type](../first-build.md), and the initial values of all its fields are recorded. `UpgradeCheckTest#aFieldThatWasAddedUnrecordedKeepsTheInitialValueThatItHadAtTheUpgrade` failed before. That page says which values cannot be.
 
 **Last** A value that shares an object is now recorded too, and a large one by its digest. `#oneThatSharesAnObjectKeepsItsValueToo` and `#aBuildThatChangesOneThatIsTooLargeToRecordIsRefused` failed before.
-No fix is left to try: what a release of format 6 or 7 took over was never stored.

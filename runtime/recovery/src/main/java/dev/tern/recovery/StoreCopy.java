@@ -25,7 +25,7 @@ public record StoreCopy(IntFunction<StoredMarks> marks, List<Committed> committe
     return goesOnFrom(own, theirs)
         || (hasCutOff(own, own.last().epoch(), theirs)
             && !proof.isEmpty()
-            && own.holds(proof.get(shard).mark())
+            && own.holds(CommitMark.of(proof.get(shard)))
             && holdsAll(proof, proof.get(shard).group()));
   }
 
@@ -61,6 +61,6 @@ public record StoreCopy(IntFunction<StoredMarks> marks, List<Committed> committe
         .filter(
             it ->
                 committed.isEmpty() ? isKnown(marks.apply(it)) : committed.get(it).group() == group)
-        .allMatch(it -> marks.apply(it).holds(proof.get(it).mark()));
+        .allMatch(it -> marks.apply(it).holds(CommitMark.of(proof.get(it))));
   }
 }

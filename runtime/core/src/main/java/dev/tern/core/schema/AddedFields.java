@@ -11,6 +11,7 @@ import dev.tern.core.schema.SchemaComparison.Conflict;
 import dev.tern.core.schema.ShapeTable.StructKey;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -70,9 +71,7 @@ public final class AddedFields {
   /** An entry, and the field of one build that it leads to. */
   private record Found(Entry entry, Shape.Struct owner, Field field) {
     boolean awaitsValue() {
-      return !entry.value.isRecorded()
-          && !entry.value.equals(FrozenValue.OPTIONAL)
-          && !entry.value.isDigest();
+      return !entry.value.isRecorded() && !entry.value.isOptional() && !entry.value.isDigest();
     }
   }
 
@@ -202,7 +201,7 @@ public final class AddedFields {
             : build.types().stream().flatMap(it -> find(it.name(), it.state()).stream()).toList();
     IdentityHashMap<Field, Found> chosen = byField(all);
     return all.stream()
-        .filter(it -> !covers(chosen.get(it.field), it.entry.value))
+        .filter(it -> !it.entry.value.isPresumed() && !covers(chosen.get(it.field), it.entry.value))
         .map(
             it ->
                 new Conflict(
@@ -277,7 +276,7 @@ public final class AddedFields {
         next.set(next.indexOf(it.entry), new Entry(it.entry.path, value));
       }
       for (Found it : all) {
-        if (it.entry.value.equals(FrozenValue.OPTIONAL)) {
+        if (it.entry.value.isOptional()) {
           next.remove(it.entry);
           if (made.computeIfAbsent(it.field, _ -> optionalValueOf(it, type, next))
                   instanceof FrozenValue value
@@ -305,10 +304,13 @@ public final class AddedFields {
     try {
       FrozenValue value = FrozenValue.makeOne(type, it.owner, it.field);
       if (bytesOf(others) + value.sizeBytes() <= MOST_OPTIONAL_BYTES) {
-        return value;
+        return it.entry.value.isPresumed() ? value.presumed() : value;
       }
       // One that is drawn at random would have every later build refused.
-      return value.equals(FrozenValue.makeOne(type, it.owner, it.field)) ? value.digest() : null;
+      return !it.entry.value.isPresumed()
+              && value.equals(FrozenValue.makeOne(type, it.owner, it.field))
+          ? value.digest()
+          : null;
     } catch (IllegalArgumentException _) {
       return null;
     }
@@ -361,6 +363,7 @@ public final class AddedFields {
             .toList());
   }
 
+  /** Those that are only presumed come last, and so yield to any other of their field. */
   private List<Found> find(String type, Shape.Struct state) {
     List<Found> all = new ArrayList<>();
     for (Entry entry : entries) {
@@ -368,6 +371,7 @@ public final class AddedFields {
         all.add(found);
       }
     }
+    all.sort(Comparator.comparing(it -> it.entry.value.isPresumed()));
     return all;
   }
 
@@ -452,6 +456,20 @@ public final class AddedFields {
   /** These, and every other field of a schema, any of which a state may lack. */
   AddedFields andPerhapsAllOf(Schema schema) {
     return and(among(schema, _ -> true, FrozenValue.OPTIONAL));
+  }
+
+  /** These, and every field of a schema that has no entry, in case an early release added it. */
+  AddedFields andPresumablyAllOf(Schema schema) {
+    List<Entry> next = new ArrayList<>(entries);
+    List<Entry> every = among(schema, _ -> true, FrozenValue.PRESUMED).entries;
+    for (StoredType type : schema.types()) {
+      IdentityHashMap<Field, Found> known = byField(find(type.name(), type.state()));
+      new AddedFields(every)
+          .find(type.name(), type.state()).stream()
+              .filter(it -> !known.containsKey(it.field))
+              .forEach(it -> next.add(it.entry));
+    }
+    return new AddedFields(next);
   }
 
   private static AddedFields among(Schema schema, Predicate<String> byName, FrozenValue value) {

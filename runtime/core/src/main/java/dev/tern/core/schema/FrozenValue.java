@@ -40,6 +40,12 @@ final class FrozenValue {
   /** Begins one that is a {@link #digest}, and no compressed one. */
   private static final byte DIGEST = 3;
 
+  /**
+   * As {@link #OPTIONAL}, where it is not even known that any state lacks a field. No build is ever
+   * refused for it. Its byte also begins one that has been {@link #presumed}.
+   */
+  static final FrozenValue PRESUMED = new FrozenValue(new byte[] {4});
+
   /** A struct that has no field. */
   private static final byte[] NO_FIELDS = {1};
 
@@ -88,6 +94,20 @@ final class FrozenValue {
             .writeInt(value.length)
             .writeInt((int) sum.getValue())
             .toBytes());
+  }
+
+  /** The same value, for a field that is only presumed to have been added. */
+  FrozenValue presumed() {
+    return new FrozenValue(new Output().writeRaw(PRESUMED.deflated).writeRaw(deflated).toBytes());
+  }
+
+  boolean isPresumed() {
+    return deflated.length > 0 && deflated[0] == PRESUMED.deflated[0];
+  }
+
+  /** Whether it is yet to be made, and is given up if it cannot be. */
+  boolean isOptional() {
+    return equals(OPTIONAL) || equals(PRESUMED);
   }
 
   boolean isDigest() {
@@ -190,7 +210,9 @@ final class FrozenValue {
   }
 
   AddedField field() {
-    return AddedField.read(readAll(new InflaterInputStream(new ByteArrayInputStream(deflated))));
+    int start = isPresumed() ? 1 : 0;
+    InputStream packed = new ByteArrayInputStream(deflated, start, deflated.length - start);
+    return AddedField.read(readAll(new InflaterInputStream(packed)));
   }
 
   private static byte[] readAll(InputStream ofMemory) {

@@ -78,6 +78,12 @@ public record SchemaHistory(
    */
   private static final int HAS_UNCOUNTED_DROPS = 64;
 
+  /**
+   * Disks of format 8 and backups of format 7 may come from a cluster that had added fields before
+   * any was recorded, and nothing in them shows that.
+   */
+  private static final int HAS_PRESUMED_FIELDS = 128;
+
   /** How many changes of the schema a cluster can go back, and how many builds it remembers. */
   private static final int MOST_REMEMBERED = 256;
 
@@ -491,7 +497,9 @@ public record SchemaHistory(
         hasBuilds ? in.readList(_ -> new Build(in.readLong(), in.readLong())) : List.of(),
         hasBuilds ? in.readLong() : 0,
         (flags & HAS_REGIONS) != 0 ? in.readList(Input::readVarInt) : List.of(),
-        readAddedFields(flags, latest, in),
+        (flags & HAS_PRESUMED_FIELDS) == 0 && latest.hasTasks() && deployed.size() >= 2
+            ? readAddedFields(flags, latest, in).andPresumablyAllOf(latest)
+            : readAddedFields(flags, latest, in),
         (flags & HAS_REMOVED_TASKS) != 0 ? in.readList(_ -> readRemovedTask(flags, in)) : List.of(),
         (flags & HAS_UNCOUNTED_DROPS) != 0 ? UncountedDrops.read(in) : UncountedDrops.ALL);
   }
@@ -519,7 +527,8 @@ public record SchemaHistory(
                 | (upToDate.isEmpty() ? 0 : HAS_REGIONS)
                 | (addedFields.isEmpty() ? 0 : HAS_ADDED_FIELDS)
                 | (removedTasks.isEmpty() ? 0 : HAS_REMOVED_TASKS)
-                | HAS_UNCOUNTED_DROPS);
+                | HAS_UNCOUNTED_DROPS
+                | HAS_PRESUMED_FIELDS);
     if (hasBuilds) {
       out.writeList(builds, (it, _) -> out.writeLong(it.fingerprint()).writeLong(it.digest()))
           .writeLong(secret);

@@ -19,6 +19,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The first build on what an earlier release recorded. */
 final class UpgradeCheckTest {
@@ -90,6 +91,39 @@ final class UpgradeCheckTest {
   }
 
   @Test
+  void soDoesOneInAClusterThatALaterReleaseTookOverWithoutRecordingIt() {
+    String second = "int edge, wear = 100;";
+    String third = "int edge, wear = 7;";
+
+    SchemaHistory history = then(formatSix("int edge;", second), second, third);
+
+    assertThat(shown(hero(third), newState("int edge;"), history)).isEqualTo("{edge=0, wear=100}");
+  }
+
+  @Test
+  @ExpectedToFail("D113")
+  void evenIfTheBuildThatComesWithThisReleaseChangesIt() {
+    String third = "int edge, wear = 7;";
+
+    SchemaHistory history = then(formatSix("int edge;", "int edge, wear = 100;"), third);
+
+    assertThat(shown(hero(third), newState("int edge;"), history)).isEqualTo("{edge=0, wear=100}");
+  }
+
+  @Test
+  void butNoBuildOfSuchAClusterIsRefusedForIt() {
+    String large = "byte[] map = new byte[300_000]; { new Random(1).nextBytes(map); }";
+    String apart =
+        " static class Cat { int age = 1; } static class Dog { int age = 2; } Cat a; Dog b;";
+    String merged = " static class Pet { int age = 3; } Pet a; Pet b;";
+    SchemaHistory history = then(formatSix(apart, large + apart), large + apart);
+    String next = large.replace("Random(1)", "Random(2)") + merged;
+
+    assertThat(history.objection(schema(next))).isEmpty();
+    assertThat(then(history, next).objection(schema(next + " int gems;"))).isEmpty();
+  }
+
+  @Test
   void oneThatCannotBeRecordedStopsNeitherTheBuildNorTheOthers() {
     String first =
         "int[] a = {1}; int[] b = a; byte[] map = new byte[300_000]; { new Random(1).nextBytes(map); }";
@@ -154,12 +188,20 @@ final class UpgradeCheckTest {
 
   /** Two builds, with no record of the fields that the second added. */
   private static SchemaHistory formatFour(String first, String second) {
-    Schema last = schema(second).withOnly(TypeQualifiers.CLASSES);
+    return withNoRecordOfFields(
+        schema(first).withOnly(TypeQualifiers.CLASSES),
+        schema(second).withOnly(TypeQualifiers.CLASSES));
+  }
+
+  /** The same, once a release has recorded the second's tasks, and so hidden its age. */
+  private static SchemaHistory formatSix(String first, String second) {
+    return withNoRecordOfFields(schema(first).withOnly(TypeQualifiers.CLASSES), schema(second));
+  }
+
+  private static SchemaHistory withNoRecordOfFields(Schema first, Schema last) {
     Output out = new Output();
     last.write(out);
-    out.writeList(
-        List.of(schema(first).withOnly(TypeQualifiers.CLASSES), last),
-        (it, _) -> out.writeLong(it.fingerprint()));
+    out.writeList(List.of(first, last), (it, _) -> out.writeLong(it.fingerprint()));
     return SchemaHistory.read(new Input(out.writeByte(0).toBytes()));
   }
 
