@@ -23,6 +23,10 @@ final class LateNotesTest {
 
   @Test
   void theSuccessorWaitsForARegionThatIsFarAway() {
+    assertRejectedWithAFarKeeper();
+  }
+
+  private void assertRejectedWithAFarKeeper() {
     ticker.cluster.links().delayByMs(150);
     loseWithItsRegion();
     world.runForMs(30_000);
@@ -45,6 +49,10 @@ final class LateNotesTest {
 
   @Test
   void aRepeatInsideThatPartitionKeepsItsPlace() {
+    assertInPlaceAfterAPartition();
+  }
+
+  private void assertInPlaceAfterAPartition() {
     loseWithItsRegion();
     SimLinks.Cut partition = part();
     world.runForMs(30_000);
@@ -60,14 +68,14 @@ final class LateNotesTest {
   @Test
   void aSuccessorThatHasTheSequencerItselfWaitsForThatRegionToo() {
     useAnActorOfTheNearRegion();
-    theSuccessorWaitsForARegionThatIsFarAway();
+    assertRejectedWithAFarKeeper();
   }
 
   @Test
   @ExpectedToFail("N10")
   void aRepeatKeepsItsPlaceIfItsSequencerIsInsideThePartitionToo() {
     useAnActorOfTheNearRegion();
-    aRepeatInsideThatPartitionKeepsItsPlace();
+    assertInPlaceAfterAPartition();
   }
 
   @Test
