@@ -26,10 +26,11 @@ import java.util.function.Supplier;
 
 /**
  * One loop's way to the groups of guest stores. Each entry is sent once, to the node that last took
- * one for its group. A failure fails all that are under way there, and the next goes elsewhere.
+ * one for its group. A failure fails all that are under way there, and the next goes elsewhere. So
+ * does the word of a {@link GuestLeaderSearch} that another node leads.
  */
 public final class HolderClient {
-  private static final long TICK_MS = 250;
+  private static final long TICK_MS = 100;
   private static final long LEAST_BYTES_A_MS = 2 << 10;
 
   private record Target(GuestId guest, int holder, int group) {}
@@ -40,10 +41,19 @@ public final class HolderClient {
     /** The first is being tried. */
     final SequencedSet<Address> nodes = new LinkedHashSet<>();
 
+    final GuestLeaderSearch search;
     DiskRoom room = DiskRoom.AMPLE;
+
+    /** Whether the nodes hold the group, and do not pass its entries on. */
+    boolean direct;
+
     int owed;
     long heardAtMs;
     long unansweredBytes;
+
+    Route(Target target) {
+      search = new GuestLeaderSearch(target.guest(), target.group());
+    }
   }
 
   private final Loop loop;
@@ -96,6 +106,8 @@ public final class HolderClient {
       Consumer<Output> entry,
       Consumer<Result<Input>> done) {
     Route route = routeTo(guest, holder, group);
+    route.direct = true;
+    route.search.waiting(loop.millis());
     Consumer<Output> counted =
         out -> {
           int before = out.size();
@@ -168,9 +180,10 @@ public final class HolderClient {
   }
 
   private Route routeTo(GuestId guest, Topology.Region holder, int group) {
-    Route route = routes.computeIfAbsent(new Target(guest, holder.id(), group), _ -> new Route());
+    Route route = routes.computeIfAbsent(new Target(guest, holder.id(), group), Route::new);
     if (route.nodes.isEmpty()) {
-      holder.seeds().forEach(seed -> route.nodes.add(seed.withEndpoint(StandbyAgent.ENDPOINT)));
+      route.nodes.addAll(standbyLoops(holder.seeds()));
+      route.search.learn(standbyLoops(holder.seeds()));
     }
     return route;
   }
@@ -195,12 +208,13 @@ public final class HolderClient {
   void receive(HolderMessage.Logged answer) {
     ReplicaReply reply = answer.reply();
     if (!(sent.get(reply.id()) instanceof Sent(Route route, Consumer<Result<Input>> done))) {
+      routes.values().forEach(it -> takeFinding(it, answer));
       return;
     }
     if (reply.verdict() == Verdict.ELSEWHERE) {
       giveUp(route, reply.reason());
-      List<Address> others =
-          answer.others().stream().map(it -> it.withEndpoint(StandbyAgent.ENDPOINT)).toList();
+      List<Address> others = standbyLoops(answer.others());
+      route.search.learn(others);
       // A lone node is the leader. Several go last, so that none is passed over for ever.
       others.forEach(others.size() == 1 ? route.nodes::addFirst : route.nodes::add);
       return;
@@ -208,13 +222,33 @@ public final class HolderClient {
     sent.remove(reply.id());
     route.room = answer.room();
     route.heardAtMs = loop.millis();
+    route.search.end();
     if (--route.owed == 0) {
       route.unansweredBytes = 0;
+    } else if (route.direct) {
+      route.search.waiting(loop.millis());
     }
     done.accept(
         reply.verdict() == Verdict.DONE
             ? new Result.Ok<>(new Input(reply.body()))
             : new Result.Failed<>(reply.reason(), reply.verdict() == Verdict.NEVER));
+  }
+
+  private void takeFinding(Route route, HolderMessage.Logged answer) {
+    if (route.search.answered(answer.reply().id()) instanceof Address node) {
+      route.search.learn(standbyLoops(answer.others()));
+      if (answer.reply().verdict() == Verdict.DONE) {
+        route.search.end();
+        if (!route.nodes.isEmpty() && !route.nodes.getFirst().equals(node)) {
+          giveUp(route, "another node leads now");
+        }
+        route.nodes.addFirst(node);
+      }
+    }
+  }
+
+  private static List<Address> standbyLoops(List<Address> nodes) {
+    return nodes.stream().map(it -> it.withEndpoint(StandbyAgent.ENDPOINT)).toList();
   }
 
   private void keepTicking() {
@@ -231,6 +265,8 @@ public final class HolderClient {
           && loop.millis() - route.heardAtMs
               > patienceMs + route.unansweredBytes / LEAST_BYTES_A_MS) {
         giveUp(route, "it is silent");
+      } else if (route.owed > 0) {
+        route.search.askAround(route.nodes.getFirst(), network, () -> nextId++, loop.millis());
       }
     }
     keepTicking();
