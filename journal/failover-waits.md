@@ -93,3 +93,54 @@ Like runs differ by more than the exact deadlines could gain, and the first four
 - A kill takes 110 to 230 ms to be noticed, and up to 490 if it hits the coordinator. We think that this is the time that the kernel takes to close a large process's sockets.
 - One write that was under way before a power loss took 2.5 s, with an answer in doubt on the way. We did not trace it.
 - If the lost node led the directory, the hosts found its new leader after 1.9 to 2.9 s. The first use of a new name waits for that.
+
+## Waits of three to five seconds
+
+At full size the longest waits in a kill, a pause and a power loss were 4.8, 3.2 and 4.5 s, and all were tasks. The bench counts a call's wait over all its retries. In the runs below that kept up with their load, each attempt was answered within 2 s.
+We found two causes, each of which gives such waits on one machine. **The first is mended, and the second is not.** Which of them the run at full size met is not known.
+
+### A holder's node falls silent
+
+A lost node may also lead a guest's group. The shipper in the other region bore its silence for 2.5 s, since a slow link looks the same, and then needed two round trips to find the new leader. Its gate was shut meanwhile,
+and tasks and first reads of shared actors wait there. After 3 s the region also gave its standby up, and began a new term.
+
+`GuestLeaderSearch` now begins after 400 ms. It asks the holder's other nodes, every 100 ms, to log an entry that changes nothing. Only a leader can, so a slow leader is never left on a rumour. No message is new.
+
+`failover.toml` at scale 0.001 with standbys, twenty times its tasks, and five pauses of 5 s of the same nodes in turn. Once each, on four cores of a busy machine.
+
+| | the longest wait in each pause, s | standbys given up |
+| --- | --- | --- |
+| before | **3.8**, 1.4, 1.2, **3.7**, 1.3 | 2 |
+| after | 2.3, 1.5, 1.2, 1.4, 1.3 | 0 |
+
+Before, the first and the fourth pause hit the guest's leader. We did not log which did so after. With three regions the shipper waited as long, but the spare took the log meanwhile, and no wait in a pause was over 1.7 s.
+So at full size this cause counts only where the spare is late too.
+
+### A task passes a busy heir a dozen times
+
+A plain call to a cold actor needs about four turns of its heir's loop. A task needs a dozen, in series: its actor, its log, a commit, its calls' actors, their commits, and its own last one. While an heir works off its backlog, each turn waits behind it.
+
+In virtual time, three nodes took 2,000 calls a second for 12,000 actors, and one call in a hundred was a task with ten updates. Each reading of a clock cost a node the time in the first column, and one node froze.
+
+| µs | the longest plain call, s | the longest task, s | calls that failed |
+| --- | --- | --- | --- |
+| 20 | 1.0 | 1.1 | 0 |
+| 40 | 1.6 | 2.2 | 0 |
+| 50 | 2.0 | 4.0 | 0 |
+| 55 | 2.1 | 5.2 | 0 |
+
+That is what the run at full size looked like. The slow tasks were told "in doubt" after 1.5 s two or three times, while their runs went on, and no call of theirs was refused. At 50 µs each turn waited 140 to 500 ms.
+On real processes, a kill among nine nodes on four cores had loops that lagged by 50 to 300 ms, tasks of 4.8 s, and other calls of 3.2 s at most. With one region of the peak, at 21,000 calls a second on three nodes, no wait was over 1.8 s.
+
+| tried in virtual time | the longest task at 45, 50 and 55 µs, s |
+| --- | --- |
+| nothing | 2.8, 4.0, 5.2 |
+| a task's updates pass the queue of admission | 2.8, 3.9, 4.6 |
+| their loads pass the queue of a takeover's loads | 2.7, 4.0, 5.2 |
+| both | 2.8, 4.0, 4.6 |
+
+Neither was kept. The wait is in the loop's own turns, so it needs an heir with time to spare. The simulator serves all that reaches a process in order, which may overstate that.
+
+### The lease
+
+A lost coordinator's leases last up to 1.35 s, and copies wait them out. In one pause the heir held the hot lobby's first update for 730 ms, we think for that reason, and the longest wait was 1.8 s. That wait keeps two hosts from answering for one copy, so it stays.

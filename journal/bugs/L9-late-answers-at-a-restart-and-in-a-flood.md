@@ -46,3 +46,6 @@ The loops for HTTP were attacked by reading, and with the quiet restarts above. 
 and responses have one budget for the node. But a stall of such a loop was not logged, and now is. That has no test of its own.
 
 **Found by** The reviewers of `675720e5`.
+
+**In a failover** calls waited 3 to 5 s over their retries, at full size. One cause was a shipper that bore a frozen holder's node for 2.5 s, and is mended: `GuestLeaderSearchTest` fails without the fix. It costs a few small messages a second while a holder takes over 400 ms to answer.
+The other is open: a task needs a dozen turns of an heir that is full. [The journal](../failover-waits.md#waits-of-three-to-five-seconds) has both.
