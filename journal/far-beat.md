@@ -30,6 +30,9 @@ Four nodes with two loops and 9,500 calls a second each, on eight cores. Each se
 The hosts chose 6 ms throughout, so the last two rows differ by the machine's noise. Commits are quicker on the longer beat, since a follower's append no longer waits for its last sync.
 The estimate cannot see that. It said that 0.3 to 0.9% of calls were made late, where none were. With a limit of 1% it would have left the long beat 3% of the time, which is why the limit is 2%.
 
+On a quiet machine, together with [the clock's row](#the-clocks-row), one run took 65.3 µs with 99.0% on time. The commit before took 99 to 104 on another such machine.
+**No run on separate machines had tried it when it was chosen.** There it should cost about five points of punctuality by our estimate, less what shorter queues give back.
+
 With standbys, in two regions of three nodes that starved their eight cores, a call went from 205 to 186 µs, and from 79 to 85% on time. Syncs fell from 0.23 to 0.17 a call, and socket writes from 0.69 to 0.55.
 
 ## A leader on another node
@@ -48,6 +51,7 @@ That is every round where a group has several nodes, and many where a few shards
 | with it | 724 | 0.3 | 5.7; 9.0 | 24.6 |
 
 The machine was very busy for the first two rows, and 82% and 88% of their calls were on time. In the last two a twentieth of the calls lay away from their leader, and as many were on time either way.
+Where every shard lies with its leader it gains nothing: in two pairs of runs, calls took 69.8 µs with it against 65.3, and 84.1 against 83.8, with the same counts.
 
 ## What was not kept
 
@@ -57,6 +61,7 @@ The machine was very busy for the first two rows, and 82% and 88% of their calls
 | Answers from copies wait for the beat's fence check, to share its write | 3% fewer socket writes, and no CPU that showed. Each such answer is 3 ms later. |
 | Reads ride on far commits, and answers from copies wait too | 20% fewer socket writes, 4% fewer wake-ups, and 1.5 µs less in the store's loop. On time fell from 99.2 to 98.5%. At full size 60% of reads are on time and 43% of updates, and riding would make reads as late as updates. |
 | The same with two loops a node, on a busier machine | 26% fewer socket writes, and 72.9 µs a call for 73.2. With a check whenever a commit outlasts the beat, 12% fewer, and 72.0 µs. |
+| Outputs in flight count as overlap near the replicas too | With a slow disk, a lone caller's answers waited for the long beat. |
 | A sync that does not write the inode | That is 1.6 µs a call. On ext4 with no journal each sync writes the file's new time of change, and a process cannot turn that off. |
 
 ## What is left on the store's side
