@@ -1,6 +1,6 @@
 # X11704. A copy that restarts with a gap in its keys serves no tentative call in the cut
 
-**Fixed.**
+**Partly fixed.** A slow store and a very large view are left.
 
 **Found by** a test of the changed views from outside.
 
@@ -12,6 +12,8 @@
 To hold the push back was weighed. A busy actor's next push has a new gap, so the copy might never catch up.
 
 **Cost** One write of the view for each gap. A stored view moves on only once it is deleted, so a store that stalls just then keeps it stale.
-A view so large that it is written in pieces follows its header by some commits, and a slow store gets none until it recovers. A crash and a cut that both fall in that time still leave the copy refusing.
 
-**Test** `MissingKeysTest#aCopyThatIsLoadedAnewMeanwhileServesItsOldView`.
+**Left** A slow store gets no such view until it recovers, and one so large that it is written in pieces follows its header by some commits. A crash and a cut that both fall in that time still leave the copy refusing.
+To store it on a slow store too would hold the view back for as long as the store stalls, though the keys have come. That would break promise 4 with one fault, where this takes three.
+
+**Test** `MissingKeysTest#aCopyThatIsLoadedAnewMeanwhileServesItsOldView`. `#andSoDoesOneWhoseStoreWasSlow` is expected to fail. The script that showed it on real processes passes.

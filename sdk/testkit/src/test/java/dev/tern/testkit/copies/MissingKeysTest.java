@@ -24,6 +24,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A copy's prefix has an update whose key the copy was not sent, or no longer holds. */
 final class MissingKeysTest {
@@ -68,25 +69,45 @@ final class MissingKeysTest {
     assertThat(shown).isSorted().containsOnly(1L, all);
   }
 
-  /** The link fails again between the state and its keys. */
   @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void aCopyThatIsLoadedAnewMeanwhileServesItsOldView(boolean asSoonAsItIsSaved) {
+  @ValueSource(ints = {20, 5000})
+  void aCopyThatIsLoadedAnewMeanwhileServesItsOldView(int crashAfterMs) {
+    assertOldViewOutlivesACrash(0, crashAfterMs);
+  }
+
+  @Test
+  @ExpectedToFail("X11704")
+  void andSoDoesOneWhoseStoreWasSlow() {
+    assertOldViewOutlivesACrash(1500, 5000);
+  }
+
+  /** The link fails again between the state and its keys. */
+  private static void assertOldViewOutlivesACrash(int syncMs, int crashAfterMs) {
     TickerCluster ticker = new TickerCluster(1, 1);
     SimLinks.Cut partition = part(ticker);
     Request first = ticker.tick(true);
     confirmManyAbroad(ticker, first);
+    if (syncMs > 0) {
+      ticker.near.store().slowDown(syncMs);
+      send(ticker, ticker.client, ticker.tick(true));
+      ticker.world.runForMs(5000);
+    }
     ticker.cluster.links().remove(partition);
     while (ticker.cluster.count(HostStats.Event.KEY_GAP) == 0) {
       send(ticker, ticker.client, ticker.tick(true));
     }
     partition = part(ticker);
     long shown = ticks(ticker);
-    ticker.world.runForMs(asSoonAsItIsSaved ? 20 : 5000);
+    ticker.world.runForMs(crashAfterMs);
     ticker.near.nodes().forEach(SimNode::crash);
+    if (syncMs > 0) {
+      ticker.near.store().slowDown(0);
+    }
     ticker.near.nodes().forEach(SimNode::start);
     ticker.world.runForMs(15_000);
 
+    assertThat(send(ticker, ticker.client, TickerRef.Requests.ticks(KEY)))
+        .isInstanceOf(Answer.Tentative.class);
     assertThat(ticks(ticker)).isEqualTo(shown).isLessThan(MORE_THAN_A_PUSH_TAKES);
     assertThat(send(ticker, ticker.client, ticker.tick(false)))
         .isInstanceOf(Answer.Tentative.class);
