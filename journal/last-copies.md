@@ -14,7 +14,7 @@ Five ways of restoring or promoting a lost region dropped updates that the opera
 | `restore` | each shard of a standby | `RestoreAccount` | `--without-standby` |
 | `restore` | each shard of stopped disks | `RestoreAccount` | `--without-missing-shards` |
 | `restore` | disks that `tern lose` was told of | `RestoreAccount`, from the topology's `LastCopies` | `--without-missing-shards` |
-| `restore` | a spare that `tern lose` could not empty | the same | `--without-standby` |
+| `restore` | a spare that `tern lose` could not empty | the same | `--without-spare`, so that the standby is still accounted for |
 | `promote` | each commit on the disks | `LeftoverShipping.findShortfalls` | `--accept-data-loss` |
 
 Missing shards have a flag of their own. `--without-backup` and `--accept-data-loss` are given in most restores from disks anyway, and would have hidden them.

@@ -23,6 +23,8 @@ public final class RestoreAccount {
   public enum Waiver {
     /** Whatever a lost region's standby or spare holds, and no copy of the standby does. */
     STANDBY,
+    /** Only what its spare holds beyond the standby, whose copies must still be whole. */
+    SPARE,
     /** The shards that saves of stopped disks lack, or hold only as they were earlier. */
     MISSING_SHARDS
   }
@@ -65,9 +67,9 @@ public final class RestoreAccount {
       } else if (unprovedIn(copies, plan) > 0) {
         found.add(unprovedStandby(lost, copies));
       }
-      if (lost.lastCopies().spare()) {
+      if (lost.lastCopies().spare() && !waived.contains(Waiver.SPARE)) {
         found.add(
-            "The spare of %s may hold updates that 'tern lose' could not pass on to the standby, since one of the two did not answer. No restore can read a spare. Once all else is in order, give them up with --without-standby."
+            "The spare of %s may hold updates that 'tern lose' could not pass on to the standby, since one of the two did not answer. No restore can read a spare. Give them up with --without-spare."
                 .formatted(lost.name()));
       }
     }

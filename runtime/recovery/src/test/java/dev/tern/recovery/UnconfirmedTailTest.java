@@ -2,18 +2,16 @@ package dev.tern.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.api.spi.Answer;
 import dev.tern.api.spi.Request;
 import dev.tern.core.ActorId;
 import dev.tern.core.Limits;
-import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.store.StoppedStore;
 import dev.tern.core.store.Store;
 import dev.tern.core.witness.StoredMarks;
 import dev.tern.testkit.cluster.SimNode;
-import dev.tern.testkit.probe.MultiProbeRef;
-import dev.tern.testkit.probe.MultiProbeType;
 import dev.tern.testkit.probe.SingleProbeRef;
-import dev.tern.testkit.world.SimStore;
+import dev.tern.testkit.probe.SingleProbeType;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
@@ -127,26 +125,28 @@ final class UnconfirmedTailTest {
     assertThat(drill.confirm("east", append(9))).containsExactly(1L, 9L);
   }
 
-  /** The ids of the saves, which follow from their bytes, would otherwise decide. */
-  @ParameterizedTest
-  @ValueSource(strings = {"a", "b", "c", "d"})
-  void ofTwoSavesWithTheSameVersionAndClockTheLaterIsUsed(String key) {
-    drill.confirm("west", MultiProbeRef.Requests.append(key, 1, 0));
-    drill.world.runForMs(1000);
+  @Test
+  void ofTwoSavesWithTheSameVersionAndClockTheLaterIsUsed() {
+    Request stale = SingleProbeRef.Requests.appendIfEven("stays", 2, 0).withIdempotencyKey("k");
+    // The first outcome that a shard keeps has its clock saved.
+    drill.call("west", stale.withIdempotencyKey("first"));
     BackupFolder earlier = saveNow();
-    drill.client("west").caller().call(MultiProbeRef.Requests.append(key, 2, 0), _ -> {});
-    ActorId lobby = ActorId.of(MultiProbeType.INSTANCE.id(), key);
-    SimStore store = drill.region("west").store();
-    byte[] journal = StoreKeys.outbox(StoreKeys.Role.COPY, lobby);
-    drill.world.runUntil(
-        () ->
-            store.keys(lobby.shard(), journal).stream().anyMatch(it -> it.length > journal.length),
-        5000);
+    assertThat(drill.call("west", stale)).singleElement().isInstanceOf(Answer.Rejected.class);
+    BackupFolder later = saveNow();
+    ActorId actor = ActorId.of(SingleProbeType.INSTANCE.id(), "stays");
+    assertThat(standingOf(actor, later)).isEqualTo(standingOf(actor, earlier));
+    lose();
 
-    restore(earlier, saveNow());
+    // The last named is read first.
+    drill.restore("east", later, earlier);
 
-    assertThat(drill.confirm("east", MultiProbeRef.Requests.append(key, 3, 0)))
-        .containsExactly(1L, 2L, 3L);
+    assertThat(drill.confirm("east", append(9))).containsExactly(1L, 9L);
+    assertThat(drill.call("east", stale)).singleElement().isInstanceOf(Answer.Rejected.class);
+  }
+
+  private static List<Long> standingOf(ActorId actor, BackupFolder save) {
+    ShardBackup shard = save.read(save.describe(), actor.shard()).getFirst();
+    return List.of(shard.version(actor), shard.clockS());
   }
 
   private static Drill begun() {
@@ -163,13 +163,17 @@ final class UnconfirmedTailTest {
   }
 
   private void restore(BackupFolder... sources) {
+    lose();
+    drill.restoreUnordered("east", sources);
+    drill.world.runForMs(3000);
+  }
+
+  private void lose() {
     drill.region("west").destroy();
     drill.world.runForMs(5000);
     drill.declareLost("west");
     drill.giveUp("west");
     drill.acceptsLoss = true;
-    drill.restoreUnordered("east", sources);
-    drill.world.runForMs(3000);
   }
 
   private static StoppedStore disksOf(Drill drill) {

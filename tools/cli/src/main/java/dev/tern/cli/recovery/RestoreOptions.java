@@ -49,8 +49,14 @@ public final class RestoreOptions {
   @Option(
       names = "--without-standby",
       description =
-          "Go on though the backups lack a lost region's standby, some of its groups, its end, or what only its spare holds, since those are destroyed or were never filled. Copies that are given are still used.")
+          "Go on though the backups lack a lost region's standby, some of its groups, or its end, since those are destroyed or were never filled. Copies that are given are still used.")
   boolean withoutStandby;
+
+  @Option(
+      names = "--without-spare",
+      description =
+          "Go on though a lost region's spare may hold updates that 'tern lose' could not pass on to its standby.")
+  boolean withoutSpare;
 
   @Option(
       names = "--without-missing-shards",
@@ -72,7 +78,8 @@ public final class RestoreOptions {
   }
 
   Restore applyTo(Restore restore) {
-    Restore unread = withoutStandby ? restore.without(RestoreAccount.Waiver.STANDBY) : restore;
+    Restore spared = withoutSpare ? restore.without(RestoreAccount.Waiver.SPARE) : restore;
+    Restore unread = withoutStandby ? spared.without(RestoreAccount.Waiver.STANDBY) : spared;
     Restore partial =
         withoutMissingShards ? unread.without(RestoreAccount.Waiver.MISSING_SHARDS) : unread;
     Restore typed = typesUnchanged ? partial.withTypesUnchanged() : partial;

@@ -63,7 +63,9 @@ class LostStandbyIT {
             List.of("backup", "--stopped", config, "--guest", folder, "--to", copy.toString()));
     assertThat(saved.output()).contains("is sound");
     cluster.run("fault start " + standby);
-    cluster.run(restore + " --from " + copy);
+    // A spare whose disk is gone is as silent as one that is ahead.
+    assertThat(cluster.attempt(restore + " --from " + copy).output()).contains("--without-spare");
+    cluster.run(restore + " --without-spare --from " + copy);
 
     assertThat(until("a read", () -> in("oregon").entries("log"), Reply::served).entries())
         .contains("shipped");

@@ -75,15 +75,22 @@ final class SpareAtALossTest {
   void ifTheStandbyStaysSilentARestoreAsksAboutTheSpare() {
     lose(Leftovers.NONE, (holder, _) -> holder == plan().region());
 
-    assertThat(objections()).singleElement().asString().contains("spare", "--without-standby");
+    assertThat(objections()).singleElement().asString().contains("--without-spare");
+    assertThat(objections(RestoreAccount.Waiver.SPARE)).isEmpty();
     assertThat(objections(RestoreAccount.Waiver.STANDBY)).isEmpty();
+    assertThat(
+            RestoreAccount.objections(
+                sites.topology(), region(), List.of(), Set.of(RestoreAccount.Waiver.SPARE)))
+        .singleElement()
+        .asString()
+        .contains("had a standby");
   }
 
   @Test
   void soItDoesIfTheSpareIsSilent() {
     lose(Leftovers.NONE, (holder, _) -> holder == plan().spare());
 
-    assertThat(objections()).singleElement().asString().contains("spare", "--without-standby");
+    assertThat(objections()).singleElement().asString().contains("--without-spare");
   }
 
   @Test
