@@ -1,6 +1,6 @@
 # X10404. Verdicts stand still after a cut has healed
 
-**Open.**
+**Narrowed, and open** where most of the log stays alive.
 
 **Found by** a test of the system at its limits, from outside. It is [KN21](KN21-with-750000-updates-a-second-22-million-queued.md) at a small scale, with no slow disk.
 
@@ -8,10 +8,19 @@
 After a cut of 30 s, the far regions got no verdict for 15 and 25 s, in two runs of two. With no standbys, verdicts came at once.
 Nothing was lost. The backlog went on growing only if the link was full even in calm.
 
-**Cause** `StandbyGate.send` holds all output until a holder has the whole log of the cut. That takes the cut's length, times the log's rate, over the link's spare rate.
-Results are kept, so `CatchUpReader` can prune little. It takes a build with a `@Survives` method. Without one, the home gave its standby up at the heal.
+**Cause** `StandbyGate` held all output until a holder had the whole log of the cut, and dropped what had waited for 6 s. That took the cut's length, times the log's rate, over the link's spare rate.
+It takes a build with a `@Survives` method. Without one, the home gives its standby up after so long a cut.
 
-**Left to try** No fix was tried. While the gate is shut, the home could slow its own updates of the hot actor, so that the log grows less.
-In both runs a fill began 3 s after the heal, though none should for 30 s. That was not traced: see `stranded` in `StandbyKeeper.keepReady`.
+**Fix** A flow keeps its place at the gate, and the standby is sent [one pruned run](../pruned-runs.md), made during the cut. No safe design can beat the live bytes over the link's rate.
 
-**Test** `./tern bugs X10404` is expected to fail. It has three regions and thin links. A verdict took 102 s after the heal, and 0.7 s with no standbys. The simulator does not bound the rate of shipping, so no case in virtual time shows it.
+| case | log of the cut | alive | least wait | before | now, in one run |
+| --- | --- | --- | --- | --- | --- |
+| five regions, 15 MB/s, results of 2 KB | about 280 MB | about 95 MB | 6 s | 15 and 25 s | 10 s, in windows of 5 s |
+| the same with no results | about 90 MB | not counted | | not run | under 5 s |
+| `./tern bugs X10404`: 0.75 MB/s, keyed calls with results of 20 KB | 19.0 MB | 12.8 MB | 17 s | 102 s | 26 s, in two runs |
+
+**Left** A log that pruning would not halve is sent whole, since a run is written twice at the standby. So is that of two hot groups, and all that goes to a spare. The wait can thus be twice the least, or more with two hot groups.
+In the last case two rows of 20 KB stay alive for each call. With one, the least wait would be under the script's 10 s.
+
+**Test** `HotActorAfterCutTest` caps the rate of shipping in virtual time. Its hot actor's bytes are dead, and it failed in eight seeds of ten before the fix. `RunInPiecesTest` and `StandbyRowsTest` show that half a run never counts.
+`./tern bugs X10404` is still expected to fail.
