@@ -11,7 +11,11 @@ Nothing was lost. The backlog went on growing only if the link was full even in 
 **Cause** `StandbyGate` held all output until a holder had the whole log of the cut, and dropped what had waited for 6 s. That took the cut's length, times the log's rate, over the link's spare rate.
 It takes a build with a `@Survives` method. Without one, the home gives its standby up after so long a cut.
 
-**Fix** A flow keeps its place at the gate, and the standby is sent [one pruned run](../pruned-runs.md), made during the cut. No safe design can beat the live bytes over the link's rate.
+**Fix** has three parts. No safe design can beat the live bytes over the link's rate.
+
+- The standby is sent [one pruned run](../pruned-runs.md), made during the cut.
+- A flow keeps its place. A `LinkFlow` holds no bytes at the gate, so its waits now last for as long as anybody wakes it, and lie a sixteenth of their age apart (`FarBehindTest`).
+- No fill begins as a cut heals. Two holders whose links came back 0.7 s after a third region's passed for gone. For 30 s after a cut they now get 5 s, and a holder that advances is not silent, whatever its pings do (`SuccessionTest#norIfTheirLinksAreTheLastToHeal`). That the fills 3 s after the heal in both runs came so is inferred.
 
 | case | log of the cut | alive | least wait | before | now, in one run |
 | --- | --- | --- | --- | --- | --- |
