@@ -13,7 +13,7 @@ To hold the push back was weighed. A busy actor's next push has a new gap, so th
 
 **Cost** One write of the view for each gap. A stored view moves on only once it is deleted, so a store that stalls just then keeps it stale.
 
-**Left** A slow store gets no such view until it recovers, and one so large that it is written in pieces follows its header by some commits. A crash and a cut that both fall in that time still leave the copy refusing.
+**Left** While its commits are slow, a store gets no such view. One so large that it is written in pieces follows its header by some commits. A crash and a cut that both fall in that time still leave the copy refusing.
 To store it on a slow store too would hold the view back for as long as the store stalls, though the keys have come. That would break promise 4 with one fault, where this takes three.
 
 **Test** `MissingKeysTest#aCopyThatIsLoadedAnewMeanwhileServesItsOldView`. `#andSoDoesOneWhoseStoreWasSlow` is expected to fail. The script that showed it on real processes passes.

@@ -78,7 +78,7 @@ final class MissingKeysTest {
   @Test
   @ExpectedToFail("X11704")
   void andSoDoesOneWhoseStoreWasSlow() {
-    assertOldViewOutlivesACrash(1500, 5000);
+    assertOldViewOutlivesACrash(1500, 3000);
   }
 
   /** The link fails again between the state and its keys. */
@@ -94,15 +94,14 @@ final class MissingKeysTest {
     }
     ticker.cluster.links().remove(partition);
     while (ticker.cluster.count(HostStats.Event.KEY_GAP) == 0) {
-      send(ticker, ticker.client, ticker.tick(true));
+      ticker.client.caller().callOnce(ticker.tick(true), false, _ -> {});
+      ticker.world.runForMs(10);
     }
     partition = part(ticker);
+    ticker.world.runForMs(10);
     long shown = ticks(ticker);
     ticker.world.runForMs(crashAfterMs);
     ticker.near.nodes().forEach(SimNode::crash);
-    if (syncMs > 0) {
-      ticker.near.store().slowDown(0);
-    }
     ticker.near.nodes().forEach(SimNode::start);
     ticker.world.runForMs(15_000);
 
