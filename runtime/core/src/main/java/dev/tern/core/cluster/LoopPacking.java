@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
  * Keeps each node's shards on as few of its loops as they need, since each loop with a shard pays
  * for a commit in every beat. A loop <em>spills</em> shards to another of its node when it is full,
  * or has a hot shard, and two are <em>gathered</em> into one when they have long had little to do.
- * No shard leaves its node. See journal/spare-loops.md.
+ * No shard leaves its node, so none goes cold. See journal/spare-loops.md.
  */
 final class LoopPacking {
   private static final Logger LOG = LoggerFactory.getLogger(LoopPacking.class);
@@ -37,6 +37,12 @@ final class LoopPacking {
   private static final long SPARSE_MS = 15_000;
 
   private static final long LONGEST_SPARSE_MS = 960_000;
+
+  /** Nothing waits for it, and copying many shards' idle actors at once would make calls late. */
+  private static final int ROUNDS_TO_GATHER = 32;
+
+  /** A node that does less has too few calls for that to matter. */
+  private static final int QUIET_PER_S = 50;
 
   private record Move(int shard, Address from, Address to) {}
 
@@ -109,6 +115,8 @@ final class LoopPacking {
   private static final class Node {
     private final Queue<Move> plan = new ArrayDeque<>();
     private final Map<Address, Integer> overwork = new HashMap<>();
+    private boolean gathering;
+    private int mostMovesARound;
     private long sparseSinceMs;
     private long leastSparseMs = SPARSE_MS;
     private long gatheredAtMs = MembershipTimeouts.NEVER;
@@ -122,7 +130,12 @@ final class LoopPacking {
           move ->
               !move.from().equals(layout.owner(move.shard()))
                   || loops.stream().noneMatch(it -> it.host.equals(move.to())));
+      if (gathering
+          && loops.stream().anyMatch(it -> !it.hasHot && it.busyPercent() >= FULL_PERCENT)) {
+        plan.clear();
+      }
       if (plan.isEmpty()) {
+        gathering = false;
         loops.forEach(loop -> spillIfDue(scales, loop, loops, nowMs));
       }
       if (plan.isEmpty()) {
@@ -157,6 +170,7 @@ final class LoopPacking {
         LOG.info(
             "{} is {}% busy, and spills {} shards to other loops of its node",
             giver.host, giver.busyPercent(), plan.size());
+        mostMovesARound = plan.size();
         boolean soon = nowMs - gatheredAtMs < 4 * leastSparseMs;
         leastSparseMs = soon ? Math.min(2 * leastSparseMs, LONGEST_SPARSE_MS) : SPARSE_MS;
       }
@@ -186,7 +200,11 @@ final class LoopPacking {
           || lightest.stream().mapToInt(Share::busyPercent).sum() >= SPARSE_PERCENT) {
         sparseSinceMs = nowMs;
       } else if (nowMs - sparseSinceMs >= leastSparseMs) {
+        gathering = true;
         gatheredAtMs = nowMs;
+        boolean quiet = loops.stream().mapToDouble(it -> it.workPerS).sum() < QUIET_PER_S;
+        mostMovesARound =
+            Math.ceilDiv(lightest.getFirst().shards.size(), quiet ? 1 : ROUNDS_TO_GATHER);
         Share giver = lightest.getFirst();
         Address taker = lightest.getLast().host;
         LOG.info("{} has little to do, and gives its shards to {}", giver.host, taker);
@@ -204,7 +222,11 @@ final class LoopPacking {
       double mostPerS = loops.stream().mapToDouble(it -> it.workPerS).max().orElse(0);
       for (Share taker : loops) {
         double leftPerS = taker.condition.headroom().nextPerS(mostPerS);
-        for (Move move : plan.stream().filter(it -> it.to().equals(taker.host)).toList()) {
+        for (Move move :
+            plan.stream()
+                .filter(it -> it.to().equals(taker.host))
+                .limit(mostMovesARound)
+                .toList()) {
           if (leftPerS <= 0) {
             break;
           }
