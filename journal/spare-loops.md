@@ -52,6 +52,45 @@ What is on its way is in no budget. It is kept to a sixth of the giver's room fo
 - At first only spares inherited. With three nodes that halved the heirs, and in one pair of runs of `failover.toml` the longest wait in a pause was 1,802 ms against 1,425.
 - With spares among the heirs the median heir was empty, and a node that had just returned inherited a third of the orphans. An heir is now known to have room for a working loop's load.
 
+## What it gains
+
+The benchmark of four nodes with two loops each, against the commit before. Both have the beat of 6 ms. They ran side by side on a quiet machine, once, before idle actors were carried.
+
+| for each call | even | one working loop |
+| --- | --- | --- |
+| commits | 0.035 | 0.022 |
+| host loops, µs | 34.5 | 29.7 |
+| store's loop and logs, µs | 21.7 | 24.3 |
+| syncs | 0.055 | 0.064 |
+| all, µs | 65.3 | 64.0 |
+
+**So the hosts saved 14%, but the whole only 2%, which is within the noise.** The plan was 12%. A commit took 6.9 ms and not 6.2, and the groups synced more often.
+With the later change that sends a commit early to another node's leader, syncs were 0.057 and the whole 63.3 µs. On the beat of 3 ms, in turn on a busy machine, `--loops 1` took 81 µs against 89, and commits fell from 0.068 to 0.043.
+
+## Where a host loop's time goes now
+
+From async-profiler on that benchmark, with one working loop and the beat of 6 ms. The loops took 36.5 µs a call under the profiler, on a busy machine.
+
+| µs a call | what |
+| --- | --- |
+| 7.0 | the workload's own spinning |
+| 5.7 | single-instance calls |
+| 5.4 | copies and sequencers |
+| 3.8 | the kernel |
+| 3.1 | what each commit does for each of its shards: marks, witnesses and recent writes |
+| 2.0 | tasks |
+| 9.5 | frames, prefetching, gates, answers, timers and the rest |
+
+**No method of Tern's takes over 0.4 µs itself, so we changed none.** These leads came to nothing:
+
+- **Reading the clock** seemed to take 3.6 µs. Nearly all of it is the workload's spinning, which reads the clock in a loop, and whose stacks the profiler cannot walk from there. With the spin's other frames it comes to the 6 µs that the workload asks for, and little more.
+- **The new checks on each call** are too small to find. All of `HostDispatcher.open`, with deadlines and admission, takes 0.25 µs, and no frame of the turn gate shows. The workload has no reminders.
+- **`PendingWork.round`** takes 0.04 µs, and 0.4 with two regions and standbys. **`ByteBudget.take`** takes 0.06.
+- **Interface calls** take 1.2 µs in their stubs, spread over many sites.
+- **Allocation** is 10 kB a call. Copies of the state as it is read, decoded and encoded are 2.8 kB of it, and copies of the commit about 1.6.
+
+With standbys and two fifths of the calls for each node, the same frames took about half as much again for each call. That fits [cold caches](call-path.md), which only fuller beats help. Nothing here had real numbers of actors.
+
 ## What it costs
 
 - A surge that one loop cannot carry is late or refused for about 2 s until the spill begins, and for 2 s more until it ends.
