@@ -31,6 +31,7 @@ The hosts chose 6 ms throughout, so the last two rows differ by the machine's no
 The estimate cannot see that. It said that 0.3 to 0.9% of calls were made late, where none were. With a limit of 1% it would have left the long beat 3% of the time, which is why the limit is 2%.
 
 On a quiet machine, together with [the clock's row](#the-clocks-row), one run took 65.3 µs with 99.0% on time. The commit before took 99 to 104 on another such machine.
+Side by side with that commit, calls took 76.1 µs against 92.8, and 68.6 against 96.3, and on starved cores 83.8 against 91.5. The row has about 5 µs of each gain, so the beat's own was 11 and 22, and 3 when starved.
 **No run on separate machines had tried it when it was chosen.** There it should cost about five points of punctuality by our estimate, less what shorter queues give back.
 
 With standbys, in two regions of three nodes that starved their eight cores, a call went from 205 to 186 µs, and from 79 to 85% on time. Syncs fell from 0.23 to 0.17 a call, and socket writes from 0.69 to 0.55.
@@ -51,7 +52,7 @@ That is every round where a group has several nodes, and many where a few shards
 | with it | 724 | 0.3 | 5.7; 9.0 | 24.6 |
 
 The machine was very busy for the first two rows, and 82% and 88% of their calls were on time. In the last two a twentieth of the calls lay away from their leader, and as many were on time either way.
-Where every shard lies with its leader it gains nothing: in two pairs of runs, calls took 69.8 µs with it against 65.3, and 84.1 against 83.8, with the same counts.
+Where every shard lies with its leader it gains nothing: in three pairs of runs, calls took 69.8 µs with it against 65.3, 84.1 against 83.8, and 70.5 against 76.1, with the same counts.
 
 ## What was not kept
 
@@ -72,7 +73,7 @@ A round wakes the store's three loops about nine times, and each log's thread fi
 | --- | --- | --- |
 | store loops | 14.7 | 3.5 in sleeping and waking, 1.7 in waking others, 1.3 in reading and writing sockets |
 | logs | 12.1 | 5.6 in the sync, 1.6 in the fault shim, 1.6 in waiting for work |
-| applying | 4.6 | It was 6.9 while each entry asked RocksDB for [the clock's row](#the-clocks-row). |
+| applying | 4.6 | It was 7 to 9 while each entry asked RocksDB for [the clock's row](#the-clocks-row). |
 
 A sixth of all packets are bare acknowledgements. Linux sends one at the second small segment, so a follower's answer to a fence check costs two packets.
 
