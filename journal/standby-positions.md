@@ -44,6 +44,17 @@ Two regions, each of three nodes, six loops and six groups, took 3,500 calls a s
 
 A loop asked 19 times a second, where it had asked 81 times. That no longer grows with each group. The starved regions sent few early messages, so this run says nothing of the notices.
 
+The benchmark with standbys and six groups ran once on both commits side by side, on a machine that was starved too: a commit took 39 ms, and 35% of calls were on time in both.
+
+| for each call | before | after |
+| --- | --- | --- |
+| socket writes | 0.780 | 0.704 |
+| wake-ups | 2.23 | 2.14 |
+| syncs | 0.131 | 0.127 |
+| µs | 250 | 247 |
+
+So a tenth of the socket writes went, and the gain in CPU is within the noise at that size. No run has had twelve groups.
+
 ## What is left
 
 An early message still costs a request, an answer and a notice for each group that it needs. The gain of [P-17](bugs/P-17-standbys-make-a-task-run-out-of-time.md) rests on that.

@@ -8,6 +8,6 @@
 
 **Takes** one fault. **Evidence** real.
 
-**Left to try** Trace it.
+**Left to try** Trace it, on a machine with cores to spare. One run on four, which were saturated for 133 of 142 s, failed 9% of bystanders with no fault at all, and so could not tell.
 
 **Test** `./tern promises large` (now and then).
