@@ -90,6 +90,8 @@ The *starting design* that some pages depart from was a plan made before the cod
 - [Shipping logs to a standby, on real nodes](standby-shipping.md)
 - [A standby logs, and one replica folds](late-folding.md)
 - [What is shipped when a holder is behind](catching-up.md)
+- [One pruned run, and a sequencer that is heard past the gate](pruned-runs.md)
+- [How a loop learns what the standby holds](standby-positions.md)
 - [Store groups grow with the region](store-growth.md)
 - [Writing and reading each byte fewer times](bytes-at-home.md)
 
@@ -97,6 +99,10 @@ The *starting design* that some pages depart from was a plan made before the cod
 
 - [The hops of a call](commit-hops.md)
 - [What a beat costs](cost-of-a-beat.md)
+- [The beat between machines](far-beat.md)
+- [One working loop a node, and spares](spare-loops.md)
+- [Loading: a new name in one read of memory](loading.md)
+- [The four runs that collapsed, again](limits-at-scale.md)
 - [Full gateways, and the peak as players make it](full-gateways.md)
 - [Restate, on the same machine](restate.md)
 - [Where the time goes at full size](where-time-goes.md)

@@ -16,16 +16,13 @@ Each of these is open, or fixed only in part. Its page says what is left.
 
 ### Lost data and wrong answers
 
-- In a restore, the unconfirmed updates or moves on a deposed leader's old disk still win where no epoch shows that they are dead. [O11603](O11603-an-unconfirmed-tail-beats-the-last-backup.md), [O11604](O11604-an-unconfirmed-move-beats-later-updates.md)
-- A restore that omits the disks after `tern lose --stopped` is not refused. [O11602](O11602-a-refusals-steps-saved-the-holder.md)
 - One piece of blocking work can be told another's result, if the two differ only where Tern does not look, or a build puts other work in the very same place. [A10601](A10601-work-hears-anothers-result.md)
-- A confirmed view goes back if no node that is left knew of it, and the sequencer is late or away. [N9](N9-a-confirmed-view-goes-back.md)
-- An HTTP update that is sent again takes a later place if no keeper of its note can be heard. [N10](N10-a-resent-update-takes-a-later-place.md)
-- In a secured cluster, the key of a Java task that was in doubt is `invalid` over HTTP and on a socket, though the task ran. [K10706](K10706-a-tasks-key-is-invalid-at-the-other-doors.md)
-- After a promoted region has left, its nodes say that they are ready, and their watches can go stale without ending. [E10511](E10511-a-region-that-has-left-keeps-its-sockets.md)
-- After a restore that takes back only some of a `SeasonBoard`'s actors, its quick ranks are off until its next count. [More](../game-parts.md)
+- A confirmed view goes back if no node that is left knew of it, and the sequencer is out of reach, or is late and has lost its host too. @N9
+- An HTTP update that is sent again takes a later place if neither its copy's successor nor its sequencer has its note. @N10
+- After `tern restore-actor` of one of a `SeasonBoard`'s actors, its quick ranks are off until its next count. @O12703
+- After a whole restore, the repeat of a numbered update that an erased shared actor had applied is rejected. @O12704
 - Store nodes that retired before disk format 8 are told who replaced them only if they were founders. [KN10](KN10-unreleased-group-moves-forked-a-shard.md)
-- A field that was added before disk format 5 follows a change of its initial value, if a release of format 6 or 7 upgraded the cluster. [D113](D113-a-new-initial-value-changed-stored-actors.md)
+- A field that was added before disk format 5 follows a change of its initial value, if the build that comes with the upgrade to format 9 makes it, or the value is large. @D113
 
 ### Security
 
@@ -39,11 +36,10 @@ Each of these is open, or fixed only in part. Its page says what is left.
 
 - A large commit to a frozen PostgreSQL primary blocks its node's commits, even after a failover. [C11102](C11102-a-large-commit-to-a-frozen-primary-blocks-a-node.md)
 - While each commit of PostgreSQL takes over 1.5 s, no update gets a verdict. [C11104](C11104-commits-of-over-1500-ms-never-end.md)
-- A matchmaker that `tern restore-actor` gives tickets never matches again. [K10704](K10704-a-restored-matchmaker-never-matches-again.md)
 - `tern check` passes a build that lacks a service's provider, and the upgrade leaves a node down. [K10705](K10705-the-check-passes-a-build-that-lacks-a-service.md)
-- A task is listed as stuck if work in a loop or a helper captures a value that has changed, or after two kinds of harmless edit. [E11503](E11503-a-changed-value-strands-a-task.md), [E11504](E11504-a-harmless-deploy-strands-a-task.md)
+- A task is listed as stuck if its work captures a changing text that is made anew for each turn of a loop, or after two kinds of harmless edit. @E11503, @E11504
 - A dropped constant can still strand a task, which is then listed. [K10703](K10703-a-dropped-constant-strands-calls.md)
-- A region of 137 machines of one core never came into service, under a storm of dials. The storm is mended, but that size has not been run again. [K9601](K9601-a-storm-of-dials-kept-a-region-out-of-service.md)
+- On 500 machines of one core, the peak overloads the nodes that all others connect to, and after a power cut no region confirmed for three minutes. @K9601
 - Going back a build can freeze an actor whose new field shares a collection. [U2008](U2008-going-back-froze-actors.md)
 - With one node down, the other two wait for it after a second power loss, if both restart together, or if both restart on disks that were full. [KN15](KN15-with-a-zone-down-a-second-machine-that.md), [S3101](S3101-two-full-disks-mended-in-turn-wait-for-the-absent.md)
 - Blocking work that fills the heap between waits, or on its own threads, ends node after node. Work that fills it quickly can end one now and then. [E221](E221-a-tasks-work-ended-node-after-node.md)
@@ -62,15 +58,14 @@ Each of these is open, or fixed only in part. Its page says what is left.
 
 ### Refused, late or doubtful answers
 
-- After a cut has healed, no verdict leaves a busy home until its standby has the whole log of the cut. [X10404](X10404-verdicts-stand-still-after-a-cut-has-healed.md)
-- A copy that restarts in a cut, while it lacks some keys of other regions, refuses all tentative calls. [X11704](X11704-a-restart-in-a-cut-leaves-no-tentative-view.md)
-- A leaving region's kept results flood a thin link, and calls across it fail. [S10003](S10003-kept-results-flood-a-thin-link.md)
+- After a cut, no verdict leaves a home with a `@Survives` method until its standby has what is still alive of the cut's log. @X10404
+- A copy that crashes as a cut begins, on a slow store or with a very large view, can refuse all tentative calls. @X11704
 - Once a presence gains an `@Added` parameter, every watch of it ends as invalid. [K10709](K10709-an-added-parameter-ends-every-presence.md)
 - With PostgreSQL's disk full, `/readyz` says 200 and sound hosts are blamed. [C11103](C11103-a-full-database-passes-for-sound.md)
 - A silent player's leave can be late when his shard moves. [C9401](C9401-players-left-late-among-half-a-million.md)
 - While a region of three is away, new names stop if one of the directory's four other members is down too. A one-region cluster's directory is not rebuilt in place. [More](../directory-members.md)
 - The full evening peak has never met its deadlines, and other aims of speed are missed. [KN19](KN19-the-target-load-has-never-met-its-deadlines.md), [KN29](KN29-after-a-failover-with-17-million-actors-on.md), [KN34](KN34-stated-aims-are-missed-2-times-the-last.md)
-- In a build with a `@Survives` method, a region whose standby and spare are both away, or both lack disk, sends nothing abroad, not even what restarted regions wait to hear from it. [T9001](T9001-verdicts-stop-while-standby-and-spare-lack-disk.md)
+- In a build with a `@Survives` method, a region whose standby and spare are both away, or both lack disk, sends nothing abroad, and confirms nothing after its own restart. [T9001](T9001-verdicts-stop-while-standby-and-spare-lack-disk.md)
 - A few tentative reads were refused as a store stalled soon after a node's return. [P-22](P-22-reads-are-refused-as-a-store-stalls-after-a-restart.md)
 - A first read of a shared actor can be refused beside a link that flaps. [P-21](P-21-a-first-read-is-refused-beside-a-flapping-link.md)
 - A few calls fail when 21 of a region's 24 starved nodes are drained together. [T9401](T9401-failures-that-were-not-mended.md)
