@@ -44,16 +44,17 @@ Two regions, each of three nodes, six loops and six groups, took 3,500 calls a s
 
 A loop asked 19 times a second, where it had asked 81 times. That no longer grows with each group. The starved regions sent few early messages, so this run says nothing of the notices.
 
-The benchmark with standbys and six groups ran once on both commits side by side, on a machine that was starved too: a commit took 39 ms, and 35% of calls were on time in both.
+The benchmark with standbys and six groups ran on both commits side by side, once on a quiet machine and once on a starved one. The later commit has the notices too.
 
-| for each call | before | after |
-| --- | --- | --- |
-| socket writes | 0.780 | 0.704 |
-| wake-ups | 2.23 | 2.14 |
-| syncs | 0.131 | 0.127 |
-| µs | 250 | 247 |
+| for each call | quiet, before | after | starved, before | after |
+| --- | --- | --- | --- | --- |
+| socket writes | 0.910 | 0.813 | 0.780 | 0.704 |
+| wake-ups | 3.73 | 3.47 | 2.23 | 2.14 |
+| syncs | 0.329 | 0.319 | 0.131 | 0.127 |
+| µs | 209 | 195 | 250 | 247 |
+| on time | 99.2% | 99.2% | 35% | 35% |
 
-So a tenth of the socket writes went, and the gain in CPU is within the noise at that size. No run has had twelve groups.
+So a tenth of the socket writes went, and 1 to 6% of the CPU, which is near the noise. No run has had twelve groups.
 
 ## What is left
 
