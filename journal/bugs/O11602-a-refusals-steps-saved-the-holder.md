@@ -6,6 +6,8 @@
 
 **Fix** The refusal prints `--guest` with the folder. `tern lose --stopped` records in the topology that disks are left (`LastCopies`). A restore that has no save of that region's own disks is then refused, until `--without-missing-shards` gives them up.
 
+**Limit** The topology does not say which disks those were, so any save of the region's own disks will do.
+
 **Cost** One bit of a region's stored standing.
 
 **Test** `RestoreAccountTest`, and `SpareAtALossTest.disksThatTheLossWasToldOfAreGivenUpOnlyByName`.

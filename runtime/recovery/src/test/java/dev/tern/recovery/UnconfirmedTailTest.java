@@ -15,12 +15,14 @@ import dev.tern.testkit.probe.SingleProbeType;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A deposed leader's disk has a tail whose versions its region used again for other updates. A twin
@@ -70,13 +72,23 @@ final class UnconfirmedTailTest {
   /** Disks that an earlier release saved, or a database, do not say what was committed. */
   @Test
   void aBackupNeedsNoWordOfWhereTheTailBegins() {
+    restoreBesideATailOfUnknownStart(() -> drill.backUp(newFolder().path()));
+  }
+
+  @Test
+  @ExpectedToFail("O11603")
+  void norDoesALaterSave() {
+    restoreBesideATailOfUnknownStart(this::saveNow);
+  }
+
+  private void restoreBesideATailOfUnknownStart(Supplier<BackupFolder> later) {
     Drill twin = begun();
     List.of(7L, 8L).forEach(tag -> twin.confirm("west", append(tag)));
     BackupFolder tail = save(disksOf(twin));
     changeOwners();
     drill.confirm("west", append(2));
 
-    restore(drill.backUp(newFolder().path()), tail);
+    restore(later.get(), tail);
 
     assertThat(drill.confirm("east", append(9))).containsExactly(1L, 2L, 9L);
   }

@@ -39,7 +39,7 @@ final class GamePartsTest {
         }
       };
 
-  private static final Services SERVICES = Services.NONE.with(MatchRules.class, PAIRS);
+  static final Services SERVICES = Services.NONE.with(MatchRules.class, PAIRS);
   private static final List<ActorType<?>> ACTORS =
       ServiceLoader.load(ActorType.class).stream()
           .<ActorType<?>>map(ServiceLoader.Provider::get)

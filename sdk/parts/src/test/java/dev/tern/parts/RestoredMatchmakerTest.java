@@ -2,8 +2,6 @@ package dev.tern.parts;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tern.api.Letter;
-import dev.tern.api.Services;
 import dev.tern.api.Tern;
 import dev.tern.core.data.ActorRow;
 import dev.tern.core.data.StateReader;
@@ -16,26 +14,13 @@ import org.junit.jupiter.api.Test;
 
 /** An operator puts back one state of a queue, and its reminders stay as they are. */
 final class RestoredMatchmakerTest {
-  private static final MatchRules PAIRS =
-      new MatchRules() {
-        @Override
-        public int size(String queue) {
-          return 2;
-        }
-
-        @Override
-        public Letter begin(String queue, String match, List<String> players) {
-          return HeroRef.to(queue).begin(players);
-        }
-      };
-
   private final SimulatedTern tern =
       new SimulatedTern(
           List.of("west"),
           1,
           1,
           List.of(MatchmakerType.INSTANCE, HeroType.INSTANCE),
-          Services.NONE.with(MatchRules.class, PAIRS));
+          GamePartsTest.SERVICES);
   private final Tern west = tern.in("west");
   private final StateReader reader = new StateReader(west::call);
 
