@@ -30,6 +30,23 @@ So few cores cannot show the aim either way.
 
 `HinderedLeaveTest` has the same faults in virtual time, and holds that a stalled leave names its heir.
 
+## A leave that seemed to stand still
+
+In one run a region with many shared actors left through a kill and a short cut. After 85 s it had handed over 0 of 1,024 shards, and under half of all regions' calls were on time.
+We made such a run: `ownership.toml` at scale 0.01, in three regions of three nodes, without standbys. The leaver had 71,000 actors, 15,000 of them shared, behind links of 25 Mbit/s. All shared four cores of a busy machine, once each.
+
+| | the first shards count after | the leave takes | sent between regions | the longest wait | calls on time meanwhile |
+| --- | --- | --- | --- | --- | --- |
+| before [S10003](bugs/S10003-kept-results-flood-a-thin-link.md)'s fix | 43 s | 65 s | 208 MiB | 3.1 s | 26 to 48% |
+| after | 44 s | 58 s | 182 MiB | 2.0 s | 31 to 53% |
+
+The later build has other changes of that day too. It failed two calls in the cut, and the earlier none.
+
+- **The count of 0 is no standstill.** A shard counts once its copies are closed, and they stay open until its host has no actor left to move. So the count jumps by a host at a time, near the end. The runbook now says so.
+- **The late calls waited for the shared cores.** The third region took no actors, and was nearly as late as the heir: 67% on time against 62%, over the 90 s allowed for the leave. The bench blames lagging loops, those of its store first.
+  So this run cannot show whether a leave costs other regions their deadlines on machines of their own.
+- **With many small actors for each shard, a thin link was flooded** with repeats. That is mended, and may have been what slowed the first run. Its link and its logs were not at hand.
+
 ## Not done
 
 - The old code was not run on the wide link, so what the wider window gains by itself is not known.
