@@ -53,9 +53,15 @@ public final class RestoreOptions {
   boolean withoutStandby;
 
   @Option(
+      names = "--without-spare",
+      description =
+          "Go on though a lost region's spare may hold updates that 'tern lose' could not pass on to its standby.")
+  boolean withoutSpare;
+
+  @Option(
       names = "--without-missing-shards",
       description =
-          "Go on though stopped disks lack some shards, since no other disk is left. Those go back to an earlier backup, or start afresh.")
+          "Go on though stopped disks lack some shards, or those that 'tern lose' was told of are gone. Those go back to an earlier backup, or start afresh.")
   boolean withoutMissingShards;
 
   public boolean typesUnchanged() {
@@ -72,7 +78,8 @@ public final class RestoreOptions {
   }
 
   Restore applyTo(Restore restore) {
-    Restore unread = withoutStandby ? restore.without(RestoreAccount.Waiver.STANDBY) : restore;
+    Restore spared = withoutSpare ? restore.without(RestoreAccount.Waiver.SPARE) : restore;
+    Restore unread = withoutStandby ? spared.without(RestoreAccount.Waiver.STANDBY) : spared;
     Restore partial =
         withoutMissingShards ? unread.without(RestoreAccount.Waiver.MISSING_SHARDS) : unread;
     Restore typed = typesUnchanged ? partial.withTypesUnchanged() : partial;
