@@ -30,6 +30,9 @@ final class MultiRegionGuard {
   /** The last replica of another region that has spoken to this one. */
   private @Nullable Address abroad;
 
+  /** Until then a replica of another region is taken to lead the group that has spread. */
+  private long ledFromAbroadUntilMs = Long.MIN_VALUE;
+
   MultiRegionGuard(
       ReplicaContext context, ReplicaRun.Owner owner, Supplier<@Nullable ReplicaRun> current) {
     this.context = context;
@@ -46,6 +49,9 @@ final class MultiRegionGuard {
   boolean intercepts(RaftEnvelope message) {
     if (!message.sender().region().equals(context.self().region())) {
       abroad = message.sender();
+      if (message.kind() == Kind.APPEND && !message.stamp().homebound()) {
+        ledFromAbroadUntilMs = context.nowMs() + 2L * context.timeoutMs();
+      }
     }
     if (context.settings().isWideArea()) {
       review();
@@ -59,11 +65,18 @@ final class MultiRegionGuard {
       context.send(message.replyTo(), Kind.OUTGROWN, 0, since::write);
       return true;
     }
-    if (message.stamp().homebound() && !asks && abroad != null && hasNoMembers()) {
+    if (asks || !message.stamp().homebound()) {
+      return asks;
+    }
+    // The probe's answer takes a round trip. Meanwhile it must not follow a leader of each group.
+    boolean ledFromAbroad =
+        context.nowMs() < ledFromAbroadUntilMs
+            && message.sender().region().equals(context.self().region());
+    if (abroad != null && (ledFromAbroad || hasNoMembers())) {
       // It has been emptied, and may be all that links the sender with the true group.
       context.send(abroad, Kind.PROBE, 0, _ -> {});
     }
-    return asks;
+    return ledFromAbroad;
   }
 
   private boolean hasNoMembers() {
