@@ -64,8 +64,18 @@ The benchmark of four nodes with two loops each, against the commit before. Both
 | syncs | 0.055 | 0.064 |
 | all, µs | 65.3 | 64.0 |
 
-**So the hosts saved 14%, but the whole only 2%, which is within the noise.** The plan was 12%. A commit took 6.9 ms and not 6.2, and the groups synced more often.
+**In that pair the hosts saved 14%, but the whole only 2%.** Two more pairs gave 67.1 against 76.1 µs, and 63.0 against 68.6 with carrying. So the gain is 2 to 12%, where the plan was 12. In the first a commit took 6.9 ms and not 6.2, and the groups synced more often.
 With the later change that sends a commit early to another node's leader, syncs were 0.057 and the whole 63.3 µs. On the beat of 3 ms, in turn on a busy machine, `--loops 1` took 81 µs against 89, and commits fell from 0.068 to 0.043.
+
+## What was worse, and is not yet measured again
+
+| run | with spares | without | what changed after it |
+| --- | --- | --- | --- |
+| `players.toml` at 400,000 calls a second, two pairs, µs | 13.1; 10.0 | 12.3; 9.5 | Idle actors are carried. That cold loads were the cause is a guess. |
+| `failover.toml`, three pairs: the longest wait in the kill, ms | 938; 1,204; 1,614 | 836; 791; 827 | Working loops inherit too, so there are as many heirs as before. |
+| the same: windows missed, of 105 | 15; 39; 18 | 2; 17; 7 | That, and gathering takes 32 rounds and not 8. Some of the worst windows came before any fault, when nodes are gathered. |
+
+The last two of those pairs had carrying. No run on a quiet machine has the other two changes, so it is not shown that failovers are no worse. A costly turn of a hot actor that has no loop of its own now also delays twice as many calls.
 
 ## Where a host loop's time goes now
 
