@@ -6,7 +6,6 @@ import dev.tern.core.cluster.NodeBuild;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.host.Host;
 import dev.tern.core.host.HostSettings;
-import dev.tern.core.host.IdleActorRelay;
 import dev.tern.core.schema.Catalog;
 import dev.tern.core.store.Store;
 import dev.tern.server.config.NodeConfig;
@@ -38,10 +37,9 @@ record HostLoop(
       IdentityAgent identity,
       NodeBuild build,
       BooleanSupplier caughtUp,
-      StoreForkGuard forks,
-      IdleActorRelay relay) {
+      StoreForkGuard forks) {
     return endpoint.submit(
-        () -> wire(endpoint, config, catalog, backing, identity, build, caughtUp, forks, relay));
+        () -> wire(endpoint, config, catalog, backing, identity, build, caughtUp, forks));
   }
 
   private static HostLoop wire(
@@ -52,8 +50,7 @@ record HostLoop(
       IdentityAgent identity,
       NodeBuild build,
       BooleanSupplier caughtUp,
-      StoreForkGuard forks,
-      IdleActorRelay relay) {
+      StoreForkGuard forks) {
     StoreAdapters stores =
         StoreAdapters.connect(
             loop,
@@ -88,7 +85,6 @@ record HostLoop(
             .withLeaveS(config.host().leaveS());
     Host host = new Host(loop, loop, store, stores.directory(), membership, catalog, settings);
     host.awaitReplicas(caughtUp);
-    host.carryIdleActorsBy(relay);
     new HeapPressure().watch(loop, bytes -> host.giveUpMemory(bytes / config.host().loops()));
     host.quarantine().setBuildDigest(build.digest());
     // A host that cannot reach the store must not be given shards.

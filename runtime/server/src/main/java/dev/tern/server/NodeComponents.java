@@ -5,7 +5,6 @@ import dev.tern.core.caller.Caller;
 import dev.tern.core.cluster.NodeBuild;
 import dev.tern.core.cluster.RemoteRoutes;
 import dev.tern.core.cluster.Routes;
-import dev.tern.core.host.IdleActorRelay;
 import dev.tern.core.port.Protocol;
 import dev.tern.core.quarantine.StuckRunReporter;
 import dev.tern.core.schema.Catalog;
@@ -97,7 +96,6 @@ record NodeComponents(
     if (!config.is(Role.HOST)) {
       loop.execute(() -> forks.tellOnceFound(loop, config.seeds()));
     }
-    IdleActorRelay relay = new IdleActorRelay();
     List<CompletableFuture<HostLoop>> starting =
         IntStream.range(0, config.is(Role.HOST) ? config.host().loops() : 0)
             .mapToObj(
@@ -110,8 +108,7 @@ record NodeComponents(
                         identity,
                         build,
                         () -> caughtUp.get() && !Rehearsals.pending(),
-                        forks,
-                        relay))
+                        forks))
             .toList();
     List<HostLoop> hosts = starting.stream().map(CompletableFuture::join).toList();
     List<Gateway> gateways =

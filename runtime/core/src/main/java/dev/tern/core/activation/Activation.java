@@ -16,10 +16,10 @@ import dev.tern.core.state.StoredState;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -387,21 +387,13 @@ public abstract class Activation implements PendingWork.Chore {
       return;
     }
     phase = Phase.LOADING;
-    if (among.takeCarried(id) instanceof StoredState carried) {
-      host.stats().add(HostStats.Event.ACTOR_CARRIED);
-      host.loop().execute(() -> shard.run(() -> take(() -> carried)));
-      return;
-    }
     host.stats().add(HostStats.Event.ACTOR_LOADED);
-    shard.read(
-        StoreKeys.image(among.role(), id),
-        place,
-        row -> take(() -> row.map(StoredState::load).orElse(StoredState.ABSENT)));
+    shard.read(StoreKeys.image(among.role(), id), place, this::take);
   }
 
-  private void take(Supplier<StoredState> stored) {
+  private void take(Optional<byte[]> stored) {
     try {
-      StoredState read = stored.get();
+      StoredState read = stored.map(StoredState::load).orElse(StoredState.ABSENT);
       readBeside(read, () -> restoreStored(read));
     } catch (RuntimeException e) {
       if (phase != Phase.LOADING) {

@@ -10,10 +10,8 @@ import dev.tern.core.shard.Shard;
 import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.state.StoredState;
 import dev.tern.core.store.Commit;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -38,9 +36,6 @@ public final class Activations<A extends Activation> {
   private final Map<ActorId, DormantActor> dormant = new HashMap<>();
   private final IdleActorIndex resting;
 
-  /** What rested on the loop that had the last epoch. Each stands for one read of the store. */
-  private final IdleActorIndex carried;
-
   /** The newest that is unconfirmed. Its actor's entry in the table is not read meanwhile. */
   private @Nullable RestingSave<A> saving;
 
@@ -51,7 +46,6 @@ public final class Activations<A extends Activation> {
     this.role = role;
     this.factory = factory;
     this.resting = new IdleActorIndex(shard.host().resting(), shard.host().scratch());
-    this.carried = new IdleActorIndex(shard.host().resting(), shard.host().scratch());
   }
 
   /** The actor's activation. Follow with {@link Activation#submit}, which lets it rest again. */
@@ -188,47 +182,24 @@ public final class Activations<A extends Activation> {
   }
 
   public int restingCount() {
-    return resting.size() + carried.size();
+    return resting.size();
   }
 
   /** Frees some memory, and returns false if no actor was resting. */
   public boolean evictOne() {
-    if (restingCount() == 0) {
+    if (resting.size() == 0) {
       return false;
     }
-    (carried.size() > 0 ? carried : resting).evictOne();
+    resting.evictOne();
     shard.host().stats().add(HostStats.Event.ACTOR_EVICTED);
     return true;
   }
 
   public void evictIdle(long idleS) {
-    long sinceS = shard.clockS() - idleS;
-    int evicted = resting.evictUnusedSince(sinceS) + carried.evictUnusedSince(sinceS);
-    shard.host().stats().add(HostStats.Event.ACTOR_EVICTED, evicted);
-  }
-
-  /** The actors that are at rest with all of them confirmed, up to about so many bytes. */
-  public List<byte[]> packIdle(long mostBytes) {
-    List<ActorId> busy = new ArrayList<>(busyIds());
-    for (RestingSave<A> save = saving; save != null; save = save.older) {
-      busy.add(save.actor);
-    }
-    List<byte[]> pages = new ArrayList<>();
-    resting.pack(busy, mostBytes, pages);
-    carried.pack(busy, mostBytes - pages.stream().mapToLong(it -> it.length).sum(), pages);
-    return pages;
-  }
-
-  /** Takes what {@link #packIdle} gave as the last epoch ended, before anything is saved here. */
-  public void carry(List<byte[]> pages) {
-    Check.that(resting.size() == 0, "idle actors were carried into a shard that is in use");
-    pages.forEach(carried::unpack);
-    active.values().forEach(it -> carried.take(it.id));
-  }
-
-  /** What a read of the store would give, if that is known. It is told only once. */
-  @Nullable StoredState takeCarried(ActorId actor) {
-    return carried.take(actor) instanceof StoredState it && it.takesDelta() ? it : null;
+    shard
+        .host()
+        .stats()
+        .add(HostStats.Event.ACTOR_EVICTED, resting.evictUnusedSince(shard.clockS() - idleS));
   }
 
   /** Gives back all memory, once the shard is closed. */
@@ -238,7 +209,6 @@ public final class Activations<A extends Activation> {
     dormant.values().forEach(DormantActor::end);
     dormant.clear();
     resting.clear();
-    carried.clear();
   }
 
   public Shard shard() {

@@ -6,9 +6,6 @@ import dev.tern.core.ActorId;
 import dev.tern.core.shard.IdleActorArena;
 import dev.tern.core.state.StoredState;
 import java.util.Arrays;
-import java.util.BitSet;
-import java.util.Collection;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +14,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class IdleActorIndex {
   private static final int EVICTION_SAMPLE = 8;
-  private static final int PAGE_BYTES = 128 << 10;
 
   // A slot is three integers, side by side so that one cache line serves a look-up.
   private static final int HASH = 0;
@@ -69,57 +65,10 @@ final class IdleActorIndex {
   }
 
   void put(ActorId actor, StoredState image, long nowS) {
-    actor.write(scratch.truncate(0));
-    image.write(scratch);
-    putScratch(actor, nowS);
-  }
-
-  /** Removes an actor, and returns its image if it was here. */
-  @Nullable StoredState take(ActorId actor) {
-    StoredState image = size == 0 ? null : get(actor, 0);
-    if (image != null) {
-      remove(find(actor));
-    }
-    return image;
-  }
-
-  /** Adds pages that hold all actors but some, until they have about so many bytes. */
-  void pack(Collection<ActorId> except, long mostBytes, List<byte[]> pages) {
-    BitSet skipped = new BitSet();
-    except.forEach(actor -> skipped.set(find(actor)));
-    Output page = new Output();
-    long leftBytes = mostBytes;
-    for (int slot = 0; slot <= mask && page.size() < leftBytes; slot++) {
-      if (item(slot) != IdleActorArena.NONE && !skipped.get(slot)) {
-        Input entry = shelf.read(item(slot));
-        int from = entry.position();
-        entry.skip(entry.readCount());
-        StoredState.skip(entry);
-        int length = entry.position() - from;
-        page.writeLong(usedAtS(slot)).writeVarLong(length).writeRaw(entry.array(), from, length);
-      }
-      if (page.size() >= PAGE_BYTES) {
-        leftBytes -= page.size();
-        pages.add(page.toBytes());
-        page.truncate(0);
-      }
-    }
-    pages.add(page.toBytes());
-  }
-
-  /** Adds the actors of a page that {@link #pack} made. */
-  void unpack(byte[] page) {
-    for (Input in = new Input(page); in.remaining() > 0; ) {
-      long usedAtS = in.readLong();
-      Input entry = in.readSlice();
-      scratch.truncate(0).writeRaw(entry.array(), entry.position(), entry.remaining());
-      putScratch(ActorId.read(entry), usedAtS);
-    }
-  }
-
-  private void putScratch(ActorId actor, long nowS) {
     int slot = find(actor);
     size += item(slot) == IdleActorArena.NONE ? 1 : 0;
+    actor.write(scratch.truncate(0));
+    image.write(scratch);
     table[slot * STRIDE + HASH] = actor.hashCode();
     table[slot * STRIDE + ITEM] = shelf.write(item(slot), scratch);
     table[slot * STRIDE + USED_AT_S] = (int) nowS;

@@ -8,10 +8,10 @@ import org.jspecify.annotations.Nullable;
  * first, so the largest item passes a budget of any size, and overdraws it once.
  */
 public final class ByteBudget {
+  private final long assuredBytes;
+  private final long mostBytes;
   private final int weight;
   private final @Nullable ByteBudget whole;
-  private long assuredBytes;
-  private long mostBytes;
   private long usedBytes;
 
   public ByteBudget(long limitBytes) {
@@ -38,12 +38,6 @@ public final class ByteBudget {
    */
   ByteBudget share(long assured, long most, int times) {
     return new ByteBudget(assured / times, most, times, this);
-  }
-
-  /** Takes on the limits of a like budget. What is held beyond them is left to drain. */
-  void resizeAs(ByteBudget other) {
-    assuredBytes = other.assuredBytes;
-    mostBytes = other.mostBytes;
   }
 
   /** Takes bytes, or with a negative count gives them back. */

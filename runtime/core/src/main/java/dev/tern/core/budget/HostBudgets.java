@@ -1,7 +1,6 @@
 package dev.tern.core.budget;
 
 import dev.tern.core.Check;
-import java.util.List;
 
 /**
  * All that a host holds, against one sum. Each kind of holder has a share of one pool, and may use
@@ -11,9 +10,7 @@ import java.util.List;
  * <p>The pool is three quarters of the host's room for work, and what is assured is at most the
  * fourth. Idle actors are evicted as the pool fills, and are gone when it is full.
  *
- * @param memoryBytes is what the host would have if its node's loops all had the same
- * @param idle bounds the idle actors, whose arena counts their bytes itself
- * @param pool has the bytes of all that follow
+ * @param pool has the bytes of all the others
  * @param uncounted is what the heap has been measured to hold beyond all counts
  * @param keyFilters bounds the filters of stored keys; beyond it they make more mistakes
  * @param copies bounds the copies that cannot rest; see {@code CopyMemory}
@@ -49,7 +46,6 @@ import java.util.List;
  */
 public record HostBudgets(
     long memoryBytes,
-    ByteBudget idle,
     ByteBudget pool,
     ByteBudget uncounted,
     ByteBudget keyFilters,
@@ -104,7 +100,6 @@ public record HostBudgets(
     ByteBudget waiting = pool.share(1, memory / 8);
     return new HostBudgets(
         memory,
-        new ByteBudget(memory / 4 * 3),
         pool.whole,
         pool.whole.part(Long.MAX_VALUE),
         // A quarter for the filters in use, and as much for those that sweeps are building.
@@ -136,48 +131,6 @@ public record HostBudgets(
         /* shownStates= */ pool.share(1, MOST_SHOWN_BYTES));
   }
 
-  /** Sets every limit as {@link #of} would for these sizes. */
-  public void resize(long memory, long workBytes) {
-    List<ByteBudget> own = all();
-    List<ByteBudget> wanted = of(memory, workBytes).all();
-    for (int i = 0; i < own.size(); i++) {
-      own.get(i).resizeAs(wanted.get(i));
-    }
-  }
-
-  private List<ByteBudget> all() {
-    return List.of(
-        idle,
-        pool,
-        uncounted,
-        keyFilters,
-        copies,
-        dormant,
-        copyPages,
-        sequencers,
-        putOff,
-        unanswered,
-        watched,
-        lingering,
-        updating,
-        ordering,
-        queued,
-        inboxes,
-        unconfirmed,
-        tracking,
-        keptResults,
-        taskMarks,
-        taskRuns,
-        ticking,
-        waking,
-        waiting,
-        retrying,
-        awaitingStandby,
-        ownTails,
-        neighboursTails,
-        shownStates);
-  }
-
   /** Whether sequencers are over their share, and nothing is left of the pool either. */
   public boolean fullOfSequencers() {
     return sequencers.exceeded() && pool.exceeded();
@@ -185,7 +138,7 @@ public record HostBudgets(
 
   /** The most that idle actors may take, which they do while little else is held. */
   public long mostIdleBytes() {
-    return idle.mostBytes();
+    return memoryBytes / 4 * 3;
   }
 
   /** What they may take now. An everyday amount of work evicts none. */

@@ -71,30 +71,21 @@ final class AssignmentDraft {
 
   /** Each shard's owner, as a position among the hosts. */
   int[] ownersAmong(List<Address> hosts) {
-    return ownersAmong(hosts, Map.of());
-  }
-
-  /** The same, where some of the hosts stand for others. */
-  int[] ownersAmong(List<Address> hosts, Map<Address, Address> standIns) {
     List<Address> before = last.assignment().members().stream().map(Member::address).toList();
-    ToIntFunction<@Nullable Address> position = positionAmong(hosts);
-    return among(
-        it -> it == null ? ShardMap.NONE : position.applyAsInt(standIns.getOrDefault(it, it)),
-        last.assignment().owners(),
-        before,
-        owners);
+    return among(hosts, last.assignment().owners(), before, owners);
   }
 
   /** Each shard's home, as a position among the hosts. */
   int[] homesAmong(List<Address> hosts) {
-    return among(positionAmong(hosts), last.homes(), last.homeHosts(), homes);
+    return among(hosts, last.homes(), last.homeHosts(), homes);
   }
 
   private static int[] among(
-      ToIntFunction<@Nullable Address> position,
+      List<Address> hosts,
       ShardMap before,
       List<Address> hostsBefore,
       Map<Integer, ? extends @Nullable Address> changes) {
+    ToIntFunction<@Nullable Address> position = positionAmong(hosts);
     int[] positions = before.renumbered(at -> position.applyAsInt(hostsBefore.get(at)));
     changes.forEach((shard, host) -> positions[shard] = position.applyAsInt(host));
     return positions;

@@ -5,18 +5,18 @@ import dev.tern.core.port.Address;
 import dev.tern.core.store.Store;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses where shards go. Every move makes a shard's actors cold, and every extra run of shards
  * costs its host messages to more store groups and more hosts abroad, so it is sparing with both.
- * It levels the {@link WorkingLoops}, and leaves it to {@link LoopPacking} how many a node has.
  */
 final class Balancer {
   /** How many hosts share the shards of one that is lost: enough to keep each within the band. */
@@ -60,7 +60,6 @@ final class Balancer {
   private final Function<Address, HostCondition> conditions;
   private final Store store;
   private final Evacuation evacuation = new Evacuation();
-  private final LoopPacking packing;
   private final double[] workPerS = new double[Limits.SHARDS];
   private final BitSet measured = new BitSet();
   private Map<Address, Integer> roundsOutOfBand = new HashMap<>();
@@ -69,7 +68,6 @@ final class Balancer {
   Balancer(Function<Address, HostCondition> conditions, Store store) {
     this.conditions = conditions;
     this.store = store;
-    this.packing = new LoopPacking(conditions);
   }
 
   void observe(int shard, long latestPerS) {
@@ -88,13 +86,12 @@ final class Balancer {
    */
   void place(AssignmentDraft layout, List<Address> hosts, List<Address> draining) {
     if (layout.home(0) == null) {
-      List<Address> order = besideReplicas(workingLoops(layout, hosts).working());
+      List<Address> order = besideReplicas(hosts);
       for (int shard = 0; shard < Limits.SHARDS; shard++) {
-        layout.setHome(shard, order.get(shard * order.size() / Limits.SHARDS));
+        layout.setHome(shard, order.get(shard * hosts.size() / Limits.SHARDS));
       }
     }
-    WorkingLoops loops = workingLoops(layout, hosts);
-    HostLoads scales = weighForHeirs(layout, loops);
+    HostLoads scales = weighForHeirs(layout, hosts);
     List<Integer> orphans = new ArrayList<>();
     // A home that has been emptied takes its shards back at its own pace, and not all at once.
     double filled = scales.load(median(scales.poolLightestFirst())) / 2;
@@ -109,62 +106,51 @@ final class Balancer {
         orphans.add(shard);
       }
     }
-    HostLoads heirs = weighForHeirs(layout, WorkingLoops.all(hosts));
     // In a stretch, a hot shard would fit no heir, and leave all that follow it to the last one.
-    for (int shard : orphans.stream().filter(heirs::hot).toList()) {
-      // Not the lightest node, which may have just returned.
-      heirs.lend(shard, lightestOnNodeOf(heirs, usual(scales, hosts)));
+    for (int shard : orphans.stream().filter(scales::hot).toList()) {
+      // Not the lightest host, which may have just returned.
+      scales.lend(shard, median(scales.poolLightestFirst()));
       orphans.removeIf(it -> it == shard);
-      scales = weighForHeirs(layout, workingLoops(layout, hosts));
-      heirs = weighForHeirs(layout, WorkingLoops.all(hosts));
+      scales = weighForHeirs(layout, hosts);
     }
     if (!orphans.isEmpty()) {
-      boolean anySpare = loops.working().size() < hosts.size();
-      double room = anySpare ? heirs.load(usual(scales, hosts)) : 0;
-      spread(heirs, orphans, room);
+      spread(scales, orphans);
     }
-  }
-
-  private WorkingLoops workingLoops(AssignmentDraft layout, List<Address> hosts) {
-    return WorkingLoops.of(layout, hosts, shard -> HostLoads.isBusy(workPerS[shard]));
-  }
-
-  private static int lightestOnNodeOf(HostLoads scales, int host) {
-    return scales.onNodeOf(host).boxed().min(Comparator.comparingDouble(scales::load)).orElse(host);
-  }
-
-  /** The working loop with the median load, as a position among all loops. */
-  private static int usual(HostLoads working, List<Address> hosts) {
-    return hosts.indexOf(working.address(median(working.poolLightestFirst())));
   }
 
   private static int median(List<Integer> lightestFirst) {
     return lightestFirst.get((lightestFirst.size() - 1) / 2);
   }
 
-  /**
-   * Orders the hosts so that each one's run of shards has a replica on its node, if that can be.
-   */
+  /** Orders the hosts so that each node's run of shards has a replica on it, if that can be. */
   private List<Address> besideReplicas(List<Address> hosts) {
-    List<Address> left = new ArrayList<>(hosts);
+    List<List<Address>> nodes =
+        new ArrayList<>(
+            hosts.stream()
+                .collect(
+                    Collectors.groupingBy(
+                        Member::processOf, LinkedHashMap::new, Collectors.toList()))
+                .values());
     List<Address> order = new ArrayList<>();
-    while (!left.isEmpty()) {
-      int middle = (2 * order.size() + 1) * Limits.SHARDS / (2 * hosts.size());
-      int group = store.layout().groupOf(middle);
-      order.add(
-          left.stream()
-              .filter(it -> store.hasReplicaOn(group, it))
-              .findFirst()
-              .orElse(left.getFirst()));
-      left.remove(order.getLast());
+    while (!nodes.isEmpty()) {
+      List<Address> next = nodes.getFirst();
+      for (List<Address> loops : nodes) {
+        int middle = (2 * order.size() + loops.size()) * Limits.SHARDS / (2 * hosts.size());
+        if (store.hasReplicaOn(store.layout().groupOf(middle), loops.getFirst())) {
+          next = loops;
+          break;
+        }
+      }
+      order.addAll(next);
+      nodes.remove(next);
     }
     return order;
   }
 
-  private HostLoads weighForHeirs(AssignmentDraft layout, WorkingLoops loops) {
+  private HostLoads weighForHeirs(AssignmentDraft layout, List<Address> hosts) {
     return new HostLoads(
         layout,
-        loops,
+        hosts,
         estimatedWorkPerS(),
         setAside,
         conditions.andThen(HostCondition::asHeir),
@@ -181,13 +167,11 @@ final class Balancer {
   }
 
   /**
-   * Gives each of the lightest few loops one stretch of the orphans. Calls wait for the heir that
+   * Gives each of the lightest few hosts one stretch of the orphans. Calls wait for the heir that
    * has the most actors to load, so the stretches are equal, unless that leaves the heavier heirs
    * too far above the level. A host that has just returned is light, and the slowest of all.
-   *
-   * @param room the load that any heir is known to have room for
    */
-  private static void spread(HostLoads scales, List<Integer> orphans, double room) {
+  private static void spread(HostLoads scales, List<Integer> orphans) {
     double left = orphans.stream().mapToDouble(scales::weight).sum();
     List<Integer> pool = scales.poolLightestFirst();
     int wanted = (int) Math.ceil(HEIRS_PER_HOST * left / scales.mean());
@@ -195,14 +179,14 @@ final class Balancer {
     double total = left + heirs.stream().mapToDouble(scales::load).sum();
     // A few empty hosts would pull the mean so low that the others took nothing.
     double usual = Math.max(total / heirs.size(), scales.load(median(heirs)));
-    double ceiling = (1 + HEIR_BAND) * Math.max(usual, room);
+    double ceiling = (1 + HEIR_BAND) * usual;
     int next = 0;
     for (int i = 0; i < heirs.size(); i++) {
       int heir = heirs.get(i);
       int others = heirs.size() - i - 1;
       double loadBefore = scales.load(heir);
       double wantedLoad = Math.max(loadBefore + left / (others + 1), total - others * ceiling);
-      double level = Math.min(Math.max(total / (others + 1), (1 + HEIR_BAND) * room), wantedLoad);
+      double level = Math.min(total / (others + 1), wantedLoad);
       while (next < orphans.size()
           && (i == heirs.size() - 1
               || scales.load(heir) + scales.weight(orphans.get(next)) / 2 <= level)) {
@@ -218,25 +202,15 @@ final class Balancer {
    * list.
    */
   void improve(AssignmentDraft layout, List<Address> hosts, long nowMs) {
-    boolean rescued = evacuation.moveBusy(weigh(layout, WorkingLoops.all(hosts)), nowMs);
-    WorkingLoops loops = workingLoops(layout, hosts);
-    HostLoads scales = weigh(layout, loops);
+    HostLoads scales = new HostLoads(layout, hosts, workPerS, setAside, conditions, store);
     scales.limitGains();
     setAside = scales.setAside();
-    int step = Math.ceilDiv(Limits.SHARDS, scales.hosts() * ROUNDS_PER_SHARE);
-    boolean evacuated = Evacuation.moveQuiet(scales) || rescued;
-    // It moves shards behind the back of the scales, so nothing may follow it in this round.
-    boolean packed = packing.step(layout, loops, scales, nowMs);
-    if (!evacuated
-        && !packed
+    int step = Math.ceilDiv(Limits.SHARDS, hosts.size() * ROUNDS_PER_SHARE);
+    if (!evacuation.step(scales, nowMs)
         && !sendHome(scales, step)
         && !clearAroundHotShards(scales, 2 * step)) {
       level(scales, step);
     }
-  }
-
-  private HostLoads weigh(AssignmentDraft layout, WorkingLoops loops) {
-    return new HostLoads(layout, loops, workPerS, setAside, conditions, store);
   }
 
   /** Returns whether any shard was due to go home, even if it must wait for a later round. */
@@ -266,8 +240,7 @@ final class Balancer {
   /** A host that was home to many while the region was small has no claim to them all now. */
   private static boolean roomAtHome(HostLoads scales, int shard) {
     int home = scales.home(shard);
-    return home != ShardMap.NONE
-        && scales.residentLoad(home) < (1 + PARTNER_BAND) * scales.fairLoad(home);
+    return home != ShardMap.NONE && scales.residentLoad(home) < (1 + PARTNER_BAND) * scales.mean();
   }
 
   private static boolean clearAroundHotShards(HostLoads scales, int step) {
@@ -369,8 +342,7 @@ final class Balancer {
    */
   private static boolean helps(HostLoads scales, int shard, int taker, double strain) {
     double weight = scales.weight(shard);
-    return scales.mayGive(scales.owner(shard), taker)
-        && weight <= 0.6 * (scales.load(scales.owner(shard)) - scales.load(taker))
+    return weight <= 0.6 * (scales.load(scales.owner(shard)) - scales.load(taker))
         && (strain <= 0 || strain + weight / scales.mean() <= PARTNER_BAND);
   }
 

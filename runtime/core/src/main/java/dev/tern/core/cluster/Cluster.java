@@ -71,12 +71,6 @@ public interface Cluster extends Routes {
   /** The hosts of this region, by the latest assignment. */
   List<MembershipStatus.Host> hosts();
 
-  /** How that assignment divides this node's shards among its loops. */
-  NodeShards nodeShards();
-
-  /** Whether it gives the shard to another loop of this node. */
-  boolean isOnAnotherLoopOfNode(int shard);
-
   /** How far the other regions that take part are, and when each was last heard. */
   List<MembershipStatus.Link> links();
 

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Spreads the moves of a busy host that is stopping over several assignments. Moved all at once,
  * each shard would wait for the fences and first reads of all the others. It takes longer beside a
- * node that carries little, which in a rolling restart is one whose code is not yet compiled.
+ * host that carries little, which in a rolling restart is one whose code is not yet compiled.
  */
 final class DrainPacer {
   private static final long SPREAD_MS = 1500;
@@ -22,9 +22,7 @@ final class DrainPacer {
    */
   private static final long LONGEST_SPREAD_MS = 8000;
 
-  /**
-   * A step is at most one part in this many of what the lightest node's busiest loop does already.
-   */
+  /** A step is at most one part in this many of what the lightest host does already. */
   private static final int LIGHTEST_PARTS = 16;
 
   /** The time between a coordinator's plans. */
@@ -86,9 +84,6 @@ final class DrainPacer {
         carried.merge(owner.address(), workPerS.applyAsDouble(shard), Double::sum);
       }
     }
-    Map<Address, Double> busiest = new HashMap<>();
-    takers.forEach(
-        it -> busiest.merge(Member.processOf(it), carried.getOrDefault(it, 0.0), Math::max));
-    return busiest.values().stream().mapToDouble(it -> it).min().orElse(0);
+    return takers.stream().mapToDouble(it -> carried.getOrDefault(it, 0.0)).min().orElse(0);
   }
 }

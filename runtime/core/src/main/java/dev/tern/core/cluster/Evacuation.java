@@ -6,8 +6,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntPredicate;
-import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -46,31 +44,22 @@ final class Evacuation {
 
   private final Map<Integer, Stay> stays = new HashMap<>();
 
-  /** Makes one round's moves of busy shards, and returns whether there were any. */
-  boolean moveBusy(HostLoads scales, long nowMs) {
-    return step(scales, scales::busy, (round, shard) -> moveBusy(round, shard, nowMs));
-  }
-
-  /** The same for the others. */
-  static boolean moveQuiet(HostLoads scales) {
-    return step(
-        scales,
-        it -> !scales.busy(it) && scales.condition(scales.owner(it)).worthLeaving(),
-        Round::moveQuiet);
-  }
-
-  private static boolean step(HostLoads scales, IntPredicate which, ObjIntConsumer<Round> move) {
-    int[] stranded =
+  /** Makes one round's moves, and returns whether there were any. */
+  boolean step(HostLoads scales, long nowMs) {
+    List<Integer> stranded =
         IntStream.range(0, Limits.SHARDS)
             .filter(it -> scales.condition(scales.owner(it)).speed() == SlowNodes.State.SLOW)
             .filter(it -> scales.shunned(scales.owner(it)))
-            .filter(which)
-            .toArray();
-    if (stranded.length == 0) {
+            .boxed()
+            .toList();
+    if (stranded.isEmpty()) {
       return false;
     }
     Round round = new Round(scales);
-    IntStream.of(stranded).forEach(shard -> move.accept(round, shard));
+    stranded.stream().filter(scales::busy).forEach(shard -> moveBusy(round, shard, nowMs));
+    stranded.stream()
+        .filter(it -> !scales.busy(it) && scales.condition(scales.owner(it)).worthLeaving())
+        .forEach(round::moveQuiet);
     return round.moved;
   }
 
@@ -124,7 +113,7 @@ final class Evacuation {
           host -> !hasBusyShard.get(host),
           Comparator.<Integer>comparingInt(
                   host -> (int) (scales.condition(host).usualLagMicros() / LAG_STEP_MICROS))
-              .thenComparing(scales::isCold)
+              .thenComparing(scales::isEmpty) // It may have compiled nothing.
               .thenComparingInt(this::busy));
     }
 

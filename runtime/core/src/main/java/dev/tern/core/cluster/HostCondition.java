@@ -15,10 +15,6 @@ record HostCondition(
     SlowNodes.State speed,
     boolean worthLeaving,
     double usualLagMicros) {
-  HostCondition asPressed() {
-    return new HostCondition(headroom, true, busyPercent, speed, worthLeaving, usualLagMicros);
-  }
-
   /** An heir may be pressed by what it gets, and one that is no longer slow is needed. */
   HostCondition asHeir() {
     SlowNodes.State now = speed == SlowNodes.State.RECOVERING ? SlowNodes.State.SOUND : speed;

@@ -13,9 +13,9 @@ import java.util.stream.IntStream;
 
 /**
  * A {@link AssignmentDraft} weighed: what each host carries, kept true as shards are moved. Hosts
- * are named by their position in the list of {@link WorkingLoops}. The <em>pool</em> is all of them
- * but those set aside for one hot shard, and those <em>shunned</em> because their node is or was
- * just slow.
+ * are named by their position in the list of those that may take shards. The <em>pool</em> is all
+ * of them but those set aside for one hot shard, and those <em>shunned</em> because their node is
+ * or was just slow.
  */
 final class HostLoads {
   /**
@@ -40,7 +40,6 @@ final class HostLoads {
   private static final double UNASKED_PER_S = 500;
 
   private final AssignmentDraft layout;
-  private final WorkingLoops loops;
   private final List<Address> hosts;
   private final double[] workPerS;
   private final List<HostCondition> conditions;
@@ -49,17 +48,12 @@ final class HostLoads {
   private final int[] owners;
   private final int[] homes;
   private final boolean[] pinned = new boolean[Limits.SHARDS];
-  private final BitSet hasPinned = new BitSet();
   private final double[] loads;
   private final double[] residentLoads;
   private final double[] carriedPerS;
   private final double[] ceilingsPerS;
   private final boolean[] setAside;
   private final Store store;
-  private final long poolNodes;
-
-  /** For each host, how many loops of its node work. */
-  private final int[] workingBeside;
 
   /** A group counts for the rest of the round in which its last shard leaves. */
   private final BitSet[] groupsHosted;
@@ -70,18 +64,17 @@ final class HostLoads {
   /** Only a pressed host is set aside. One that was last time stays so while its shard is warm. */
   HostLoads(
       AssignmentDraft layout,
-      WorkingLoops loops,
+      List<Address> hosts,
       double[] workPerS,
       List<Address> wereSetAside,
       Function<Address, HostCondition> conditionOf,
       Store store) {
     this.store = store;
-    this.loops = loops;
-    this.hosts = loops.working();
     this.groupsHosted = hosts.stream().map(_ -> new BitSet()).toArray(BitSet[]::new);
-    this.conditions = hosts.stream().map(it -> withItsSpares(it, conditionOf)).toList();
+    this.conditions = hosts.stream().map(conditionOf).toList();
     this.anySound = conditions.stream().anyMatch(it -> it.speed() == SlowNodes.State.SOUND);
     this.layout = layout;
+    this.hosts = hosts;
     this.workPerS = workPerS;
     this.ballast = BALLAST_PER_S * hosts.size() / Limits.SHARDS;
 
@@ -91,15 +84,8 @@ final class HostLoads {
     this.ceilingsPerS = new double[hosts.size()];
     this.setAside = new boolean[hosts.size()];
     this.poolSize = (int) IntStream.range(0, hosts.size()).filter(this::inPool).count();
-    this.poolNodes =
-        IntStream.range(0, hosts.size())
-            .filter(this::inPool)
-            .mapToObj(it -> Member.processOf(hosts.get(it)))
-            .distinct()
-            .count();
-    this.workingBeside = hosts.stream().mapToInt(loops::workingOnNodeOf).toArray();
     this.homes = layout.homesAmong(hosts);
-    this.owners = layout.ownersAmong(hosts, loops.standIns());
+    this.owners = layout.ownersAmong(hosts);
     List<Integer> warm = new ArrayList<>();
     for (int shard = 0; shard < Limits.SHARDS; shard++) {
       count(shard, 1);
@@ -111,14 +97,6 @@ final class HostLoads {
     warm.forEach(shard -> pinIfHot(shard, wereSetAside.contains(hosts.get(owners[shard]))));
   }
 
-  private HostCondition withItsSpares(Address host, Function<Address, HostCondition> conditionOf) {
-    boolean pressed =
-        loops.onNodeOf(host).stream()
-            .anyMatch(
-                it -> host.equals(loops.standIns().get(it)) && conditionOf.apply(it).pressed());
-    return pressed ? conditionOf.apply(host).asPressed() : conditionOf.apply(host);
-  }
-
   private void pinIfHot(int shard, boolean wasSetAside) {
     int owner = owners[shard];
     boolean hot = wasSetAside ? weight(shard) >= WARM_SHARE * mean() : hot(shard);
@@ -126,7 +104,6 @@ final class HostLoads {
       return; // Of two hot shards on one loop, the cooler is sent away with the rest.
     }
     pinned[shard] = true;
-    hasPinned.set(owner);
     if ((wasSetAside || condition(owner).pressed()) && poolSize > Math.max(2, hosts.size() / 2)) {
       setAside[owner] = true;
       poolSize--;
@@ -176,10 +153,6 @@ final class HostLoads {
     return carriedPerS[host];
   }
 
-  double workPerS(int shard) {
-    return workPerS[shard];
-  }
-
   double weight(int shard) {
     return workPerS[shard] + ballast;
   }
@@ -204,11 +177,7 @@ final class HostLoads {
 
   /** Whether so many calls would meet the shard's move that others should move in its place. */
   boolean busy(int shard) {
-    return isBusy(workPerS[shard]);
-  }
-
-  static boolean isBusy(double workPerS) {
-    return workPerS >= HOT_PER_S;
+    return workPerS[shard] >= HOT_PER_S;
   }
 
   /** Whether the shard is worth a loop of its own. */
@@ -242,28 +211,6 @@ final class HostLoads {
     return Math.max(ballast, poolLoad) / poolSize;
   }
 
-  /** The same, but no less than the host's part of what each node would carry. */
-  double fairLoad(int host) {
-    double ofNode = poolLoad / poolNodes;
-    return Math.max(mean(), ofNode / workingBeside[host]);
-  }
-
-  /**
-   * Whether levelling may move shards so. A node's loops are light once it has spilled, which is no
-   * reason to fill them from a node that could do the same.
-   */
-  boolean mayGive(int giver, int taker) {
-    Address from = hosts.get(giver);
-    if (hasPinned.get(taker) && loops.onNodeOf(hosts.get(taker)).size() > 1) {
-      return false; // It would spill them again.
-    }
-    if (Member.sameProcess(from, hosts.get(taker))) {
-      return condition(giver).pressed();
-    }
-    return workingBeside[taker] <= workingBeside[giver]
-        || workingBeside[giver] == loops.onNodeOf(from).size();
-  }
-
   List<Integer> poolLightestFirst() {
     return IntStream.range(0, hosts())
         .filter(this::inPool)
@@ -274,16 +221,6 @@ final class HostLoads {
 
   List<Address> setAside() {
     return IntStream.range(0, hosts()).filter(host -> setAside[host]).mapToObj(hosts::get).toList();
-  }
-
-  /** Whether no loop of the host's node has a shard, so that it may have compiled nothing. */
-  boolean isCold(int host) {
-    return onNodeOf(host).allMatch(this::isEmpty);
-  }
-
-  IntStream onNodeOf(int host) {
-    return IntStream.range(0, hosts())
-        .filter(it -> Member.sameProcess(hosts.get(it), hosts.get(host)));
   }
 
   boolean isEmpty(int host) {
@@ -320,12 +257,10 @@ final class HostLoads {
 
   /** Moves a shard, which will go back home when it can. */
   void lend(int shard, int host) {
-    if (owners[shard] != host) {
-      count(shard, -1);
-      owners[shard] = host;
-      count(shard, 1);
-      layout.setOwner(shard, hosts.get(host));
-    }
+    count(shard, -1);
+    owners[shard] = host;
+    count(shard, 1);
+    layout.setOwner(shard, hosts.get(host));
   }
 
   /** Moves a shard for good, unless its home is away and may yet want it back. */

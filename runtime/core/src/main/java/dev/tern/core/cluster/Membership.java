@@ -467,18 +467,6 @@ public final class Membership extends ViewRoutes implements Cluster {
   }
 
   @Override
-  public NodeShards nodeShards() {
-    return NodeShards.of(chart.assignment(), self.address());
-  }
-
-  @Override
-  public boolean isOnAnotherLoopOfNode(int shard) {
-    return chart.assignment().ownerAddress(shard) instanceof Address owner
-        && Member.sameProcess(owner, self.address())
-        && !owner.equals(self.address());
-  }
-
-  @Override
   void chartChanged(ViewVersion before) {
     storeTrust.chartChanged(before);
     if (running

@@ -42,7 +42,7 @@ final class RemoteHost {
     return peer;
   }
 
-  /** Whether it is among {@link RemoteRegion#pinged}. */
+  /** Whether it owns a shard number that this host owns too. */
   boolean pinged() {
     return pinged;
   }

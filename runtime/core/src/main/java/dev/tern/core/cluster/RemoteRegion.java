@@ -5,6 +5,7 @@ import dev.tern.core.cluster.ClusterMessage.Ping;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Network;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -50,7 +51,7 @@ final class RemoteRegion {
     return owners[shard];
   }
 
-  /** The hosts with which this one keeps in touch. */
+  /** The hosts that own a shard number that this host owns too. */
   List<RemoteHost> pinged() {
     return pinged;
   }
@@ -141,8 +142,14 @@ final class RemoteRegion {
     return true;
   }
 
-  /** Takes the hosts to ping from now on, and whether news of the region just came. */
-  void match(List<RemoteHost> next, boolean heardOf, long nowMs) {
+  /** Works out whom to ping, given this host's shards, and whether news of the region just came. */
+  void match(BitSet ownShards, boolean heardOf, long nowMs) {
+    List<RemoteHost> next =
+        ownShards.stream()
+            .mapToObj(shard -> owners[shard])
+            .filter(Objects::nonNull)
+            .distinct()
+            .toList();
     // A silent host's shards may have gone to one that has never been silent.
     if (pinged.stream().anyMatch(host -> host.outOfReach(nowMs))) {
       outageEndedAtMs = nowMs;

@@ -9,7 +9,6 @@ import dev.tern.core.port.Peer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import java.util.function.ToIntBiFunction;
@@ -50,7 +49,6 @@ final class RemoteRegions {
 
   private long scoutedAtMs = MembershipTimeouts.NEVER;
   private int scouts;
-  private int middleShardOfNode = -1;
 
   /** It takes a look at every shard, so all the pings of one moment share it. */
   private int newsHeldMs;
@@ -105,26 +103,8 @@ final class RemoteRegions {
     for (int shard = 0; shard < Limits.SHARDS; shard++) {
       ownShards.set(shard, self.equals(chart.assignment().owner(shard)));
     }
-    BitSet ofNode = chart.assignment().shardsOnNodeOf(self.address());
-    middleShardOfNode = ofNode.stream().skip(ofNode.cardinality() / 2).findFirst().orElse(-1);
-    others().forEach(far -> far.match(counterparts(far), false, loop.millis()));
+    others().forEach(far -> far.match(ownShards, false, loop.millis()));
     pingAll();
-  }
-
-  /**
-   * The hosts that own a shard number that this one owns too. A spare loop keeps in touch as well,
-   * so that it knows of a cut when it inherits, and troubles only its like on its node's
-   * counterpart.
-   */
-  private List<RemoteHost> counterparts(RemoteRegion far) {
-    if (ownShards.isEmpty()
-        && middleShardOfNode >= 0
-        && far.owner(middleShardOfNode) instanceof RemoteHost owner) {
-      Address like = owner.address().withEndpoint(self.address().endpoint());
-      return List.of(
-          far.hosts().stream().filter(it -> it.address().equals(like)).findAny().orElse(owner));
-    }
-    return ownShards.stream().mapToObj(far::owner).filter(Objects::nonNull).distinct().toList();
   }
 
   void pingAll() {
@@ -195,7 +175,7 @@ final class RemoteRegions {
     RemoteRegion far = region(heard.region());
     if (far != null && far.id != chart.region() && far.learn(heard)) {
       List<RemoteHost> before = far.pinged();
-      far.match(counterparts(far), true, loop.millis());
+      far.match(ownShards, true, loop.millis());
       far.pinged().stream()
           .filter(host -> !before.contains(host))
           .forEach(host -> ping(far, host, false));

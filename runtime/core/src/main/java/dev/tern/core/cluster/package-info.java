@@ -8,9 +8,9 @@
  * (heartbeats and the {@code CoordinatorElection}), {@code AssignmentApplier} (what its tenant must
  * do) and {@code RemoteRegions} (pings to other regions). In a large region heartbeats pass through
  * a {@code HeartbeatRelay}. One host is also the {@code Coordinator}, with a {@code
- * FailureDetector} of live hosts, a {@code Balancer} with its {@code LoopPacking}, and a {@code
- * TopologyUpdater} for the topology. The only thing written is its {@code CoordinatorRecord}, in
- * the system shard, and no assignment is announced before it is there.
+ * FailureDetector} of live hosts, a {@code Balancer} and a {@code TopologyUpdater} for the
+ * topology. The only thing written is its {@code CoordinatorRecord}, in the system shard, and no
+ * assignment is announced before it is there.
  *
  * <p>{@code Coordinator} checks that the numbers of its assignments never fall.
  *

@@ -17,19 +17,20 @@ final class HeapRelief {
   private static final int NEGLIGIBLE_BYTES = 64 << 10;
 
   private final Loop loop;
-  private final HostBudgets budgets;
   private final ByteBudget uncounted;
+
+  /** More would free nothing, and only take longer to fade. */
+  private final long mostBytes;
+
   private boolean fading;
 
   HeapRelief(Loop loop, HostBudgets budgets) {
     this.loop = loop;
     this.uncounted = budgets.uncounted();
-    this.budgets = budgets;
+    this.mostBytes = Math.max(budgets.mostIdleBytes(), budgets.pool().mostBytes());
   }
 
   void add(long bytes) {
-    // More would free nothing, and only take longer to fade.
-    long mostBytes = Math.max(budgets.mostIdleBytes(), budgets.pool().mostBytes());
     uncounted.take(Math.min(bytes, mostBytes - uncounted.usedBytes()));
     fadeLater();
   }

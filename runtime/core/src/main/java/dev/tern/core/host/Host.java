@@ -70,8 +70,6 @@ import java.util.function.Consumer;
  * they share.
  */
 public final class Host implements ShardHost {
-  private static final int CARRIED_PART = 6;
-
   private final HostContext context;
   private final CommitMarkGossip marks;
   private final Quarantine quarantine;
@@ -83,9 +81,7 @@ public final class Host implements ShardHost {
   private final EvacuationPacer exodus;
   private final HeadroomGauge strain;
   private final HeapRelief relief;
-  private final MemoryShare share;
   private final NameRefills refills = new NameRefills();
-  private IdleActorRelay relay = new IdleActorRelay();
 
   public Host(
       Loop loop,
@@ -160,7 +156,6 @@ public final class Host implements ShardHost {
             Caller.forActors(loop, withNeeds, cluster),
             withNeeds);
     slots = new HostedShards(context, settings, new Landlord());
-    share = new MemoryShare(loop, settings, budgets, slots::makeRoom);
     context.reads().afterEach(slots::makeRoom);
     door = new HostDispatcher(context, catalog, slots, callers, meters);
     CallPrefetch calls = new CallPrefetch(loop, slots, context.resting(), door::receive);
@@ -190,23 +185,14 @@ public final class Host implements ShardHost {
     marks.keepOn(disk);
   }
 
-  /** Gives the host the relay of its node. Call it before the host starts. */
-  public void carryIdleActorsBy(IdleActorRelay ofNode) {
-    relay = ofNode;
-  }
-
   /** Asks for no shard that has another owner until the node's replicas have caught up. */
   public void awaitReplicas(BooleanSupplier caughtUp) {
     strain.await(caughtUp);
   }
 
-  /**
-   * Holds less for a while, because the heap has been measured to be too full.
-   *
-   * @param bytes what each of the node's loops would give up, if they all had the same memory
-   */
+  /** Holds so much less for a while, because the heap has been measured to be too full. */
   public void giveUpMemory(long bytes) {
-    relief.add(share.scale(bytes));
+    relief.add(bytes);
     slots.makeRoom();
   }
 
@@ -455,7 +441,6 @@ public final class Host implements ShardHost {
   }
 
   private void clusterChanged() {
-    share.follow(context.cluster().nodeShards());
     context.chores().hurry();
     slots
         .serving()
@@ -468,25 +453,12 @@ public final class Host implements ShardHost {
 
   private final class Landlord implements ShardLifecycle.Landlord {
     @Override
-    public OpenShard open(Shard shard, Store.Fence fence, List<Outbox.Sender> senders) {
+    public OpenShard open(Shard shard, List<Outbox.Sender> senders) {
       OpenShard openShard = new OpenShard(shard, catalog, callers.ofActors(), senders);
-      if (relay.take(shard.number(), fence) instanceof IdleActorRelay.Parcel parcel) {
-        openShard.carry(parcel);
-      }
       context.reads().shardOpened();
       quarantine.shardOpened(shard);
       openShard.departIfLeaving(exodus);
       return openShard;
-    }
-
-    /** What is being carried counts in no budget, so it is kept to a small part of them. */
-    @Override
-    public void retiring(OpenShard contents, Store.Fence fence) {
-      int number = contents.shard().number();
-      long roomBytes = context.budgets().idleBytes() / CARRIED_PART - relay.heldBytes();
-      if (roomBytes > 0 && context.cluster().isOnAnotherLoopOfNode(number)) {
-        relay.leave(context.loop(), number, contents.packIdle(fence, roomBytes));
-      }
     }
 
     @Override

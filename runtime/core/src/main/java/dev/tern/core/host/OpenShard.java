@@ -46,7 +46,6 @@ import dev.tern.core.shard.StoreKeys;
 import dev.tern.core.shard.TaskStorage;
 import dev.tern.core.sight.ActorInspection;
 import dev.tern.core.state.StateRestore;
-import dev.tern.core.store.Store;
 import dev.tern.core.task.TaskFinisher;
 import dev.tern.core.task.TaskUpdateRelay;
 import dev.tern.core.watch.StandingQueries;
@@ -525,17 +524,6 @@ final class OpenShard {
   void evictIdle(long idleS) {
     ownership.homes().evictIdle(idleS);
     copies.evictIdle(idleS);
-  }
-
-  IdleActorRelay.Parcel packIdle(Store.Fence fence, long mostBytes) {
-    List<byte[]> owned = homes.packIdle(mostBytes);
-    long leftBytes = mostBytes - IdleActorRelay.Parcel.bytesOf(owned);
-    return new IdleActorRelay.Parcel(fence, owned, copies.packIdle(leftBytes));
-  }
-
-  void carry(IdleActorRelay.Parcel parcel) {
-    homes.carry(parcel.homes());
-    copies.carry(parcel.copies());
   }
 
   void discard() {

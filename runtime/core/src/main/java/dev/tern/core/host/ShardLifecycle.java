@@ -13,7 +13,6 @@ import dev.tern.core.store.Store.Fence;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -38,10 +37,7 @@ final class ShardLifecycle {
 
   /** What a slot needs from its host. */
   interface Landlord {
-    OpenShard open(Shard shard, Fence fence, List<Outbox.Sender> senders);
-
-    /** Says that a shard is about to be closed in good order, with all its outputs released. */
-    void retiring(OpenShard contents, Fence fence);
+    OpenShard open(Shard shard, List<Outbox.Sender> senders);
 
     /** Says that a shard was closed, perhaps with attempts unanswered. */
     void closed();
@@ -72,7 +68,6 @@ final class ShardLifecycle {
   /** The current epoch, from its fence on; and what lives in it, from its opening on. */
   private @Nullable Shard shard;
 
-  private @Nullable Fence lastFence;
   private @Nullable OpenShard openShard;
 
   /** Those who wait for the current epoch's last commit. */
@@ -161,13 +156,7 @@ final class ShardLifecycle {
     }
     releases.add(released);
     onStopServing.run();
-    last.afterOutputs(
-        () -> {
-          if (shard == last && openShard != null) {
-            landlord.retiring(openShard, Objects.requireNonNull(lastFence));
-          }
-          close(last);
-        });
+    last.afterOutputs(() -> close(last));
     last.schedule(RELEASE_WITHIN_MS, () -> close(last));
   }
 
@@ -211,7 +200,6 @@ final class ShardLifecycle {
     }
     Shard opening = new Shard(context, pipelines, number, fence, this::close);
     shard = opening;
-    lastFence = fence;
     fencedIn = used;
     if (fence.epoch() > 1 && context.leaseMs() > 0) {
       opening.schedule(context.leaseMs(), () -> furnish(opening));
@@ -239,7 +227,7 @@ final class ShardLifecycle {
       opened.clock().noteHandover();
     }
     expectedUntilMs = Long.MIN_VALUE;
-    openShard = landlord.open(opened, Objects.requireNonNull(lastFence), senders);
+    openShard = landlord.open(opened, senders);
     while (serving() != null && !early.isEmpty()) {
       enter(early.remove().turn());
     }

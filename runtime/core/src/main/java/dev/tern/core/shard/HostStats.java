@@ -72,7 +72,6 @@ public final class HostStats {
     SHARD_CRASHED,
     OUTBOX_RESUMED,
     ACTOR_LOADED,
-    ACTOR_CARRIED,
     ACTOR_VISITED,
     READ_SLOW,
     HOST_STRAINED,

@@ -31,11 +31,6 @@ public record StoredState(byte[] header, byte[] state, int tailLength, int tailB
     return new StoredState(header, state, MAX_TAIL_LENGTH, tailBytes);
   }
 
-  /** Whether a delta may build on it, which it may only if it is just what the store has. */
-  public boolean takesDelta() {
-    return tailLength < MAX_TAIL_LENGTH;
-  }
-
   /** Folds a stored value. */
   public static StoredState load(byte[] value) {
     Input in = new Input(value);
@@ -71,7 +66,7 @@ public record StoredState(byte[] header, byte[] state, int tailLength, int tailB
     if (nextState.length <= SMALL_BYTES && nextHeader.length > SMALL_BYTES) {
       change = Delta.between(state, nextState, Integer.MAX_VALUE);
     }
-    if (change != null && wholeBytes > SMALL_BYTES && takesDelta()) {
+    if (change != null && wholeBytes > SMALL_BYTES && tailLength < MAX_TAIL_LENGTH) {
       // A tail twice the snapshot's size keeps the writing per change, and the load, within a small
       // factor.
       int room = Math.min(wholeBytes * 3 / 4, 2 * wholeBytes - tailBytes) - change.length;
@@ -88,14 +83,6 @@ public record StoredState(byte[] header, byte[] state, int tailLength, int tailB
   /** Reads the form in which an idle actor rests in memory. */
   public static StoredState read(Input in) {
     return new StoredState(in.readBytes(), in.readBytes(), in.readVarInt(), in.readVarInt());
-  }
-
-  /** Passes over that form. */
-  public static void skip(Input in) {
-    in.skip(in.readCount());
-    in.skip(in.readCount());
-    in.readVarInt();
-    in.readVarInt();
   }
 
   public void write(Output out) {

@@ -13,7 +13,7 @@ final class BalanceTest {
 
   @Test
   void noisyButEvenLoadMovesNothing() {
-    List<Node> nodes = world.serving("a", 6, 1);
+    List<Node> nodes = world.serving("a", 3, 2);
     hosts(nodes).forEach(host -> host.workPerS = shard -> 50 + shard * 7919L % 400);
     world.run(60_000);
     assertThat(store.fences()).isEqualTo(Limits.SHARDS);
@@ -21,7 +21,7 @@ final class BalanceTest {
 
   @Test
   void skewedLoadIsLevelledAndThenLeftAlone() {
-    List<Node> nodes = world.start("a", 6, 1);
+    List<Node> nodes = world.start("a", 3, 2);
     hosts(nodes).forEach(host -> host.workPerS = shard -> shard < 170 ? 300 : 100);
     world.run(20_000);
     double mean = (170 * 300 + 854 * 100) / 6.0;
@@ -319,7 +319,7 @@ final class BalanceTest {
     world.serving("a", 12, 2);
     Node added = world.node("a", 12, 3, 2);
     added.start();
-    world.within(10_000, () -> added.shards().size() >= 72);
+    world.within(10_000, () -> added.hosts.stream().allMatch(host -> host.shards().size() >= 36));
     world.run(20_000);
     assertThat(added.hosts).allMatch(host -> host.runs() <= 8);
     assertThat(store.fences() - Limits.SHARDS).isEqualTo(added.shards().size());

@@ -56,9 +56,13 @@ final class ConvergenceTest {
     world.run(10_000);
     assertThat(store.fences()).isEqualTo(fences);
     assertThat(store.elections()).isEqualTo(elections);
-    int share = Limits.SHARDS / nodes.size();
-    assertThat(hosts(nodes)).allMatch(host -> host.membership.ready());
-    assertThat(nodes).allSatisfy(it -> assertThat(it.shards()).hasSizeGreaterThan(share * 3 / 4));
+    int share = Limits.SHARDS / hosts(nodes).size();
+    assertThat(hosts(nodes))
+        .allSatisfy(
+            host -> {
+              assertThat(host.membership.ready()).isTrue();
+              assertThat(host.shards()).hasSizeGreaterThan(share * 3 / 4);
+            });
   }
 
   private void injectFault(Node node) {

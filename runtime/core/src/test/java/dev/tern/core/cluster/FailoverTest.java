@@ -35,12 +35,12 @@ final class FailoverTest {
   @RepeatedTest(SEEDS)
   void aRegionStartsBalancedWithOneFenceAShard() {
     assertThat(store.fences()).isEqualTo(Limits.SHARDS);
-    assertThat(nodes)
+    assertThat(hosts(nodes))
         .allSatisfy(
-            node -> {
-              assertThat(node.shards()).hasSizeBetween(341, 342).isEqualTo(node.first().shards());
-              assertThat(node.first().runs()).isOne();
-              assertThat(node.hosts).allMatch(host -> host.membership.ready());
+            host -> {
+              assertThat(host.shards()).hasSizeBetween(170, 171);
+              assertThat(host.runs()).isOne();
+              assertThat(host.membership.ready()).isTrue();
             });
   }
 
@@ -48,12 +48,8 @@ final class FailoverTest {
   void aKilledNodeIsNoticedByItsBrokenConnections() {
     follower.kill();
     world.within(50, () -> serveAll(without(nodes, follower)));
-    assertThat(without(nodes, follower))
-        .allMatch(node -> node.shards().size() < 520)
-        .flatMap(node -> node.hosts)
-        .allMatch(host -> host.runs() <= 2);
-    assertThat(without(nodes, follower))
-        .allSatisfy(node -> assertThat(node.hosts.getLast().shards()).hasSizeBetween(84, 87));
+    assertThat(hosts(without(nodes, follower)))
+        .allMatch(host -> host.shards().size() < 260 && host.runs() <= 2);
   }
 
   @RepeatedTest(SEEDS)
@@ -412,7 +408,7 @@ final class FailoverTest {
       world.run(1000);
     }
     assertThat(all).allMatch(host -> host.cutShort == 0);
-    assertThat(hosts(nodes)).map(FakeHost::runs).containsExactly(1L, 0L, 1L, 0L, 1L, 0L);
+    assertThat(hosts(nodes)).allMatch(host -> host.runs() == 1);
   }
 
   @RepeatedTest(SEEDS)

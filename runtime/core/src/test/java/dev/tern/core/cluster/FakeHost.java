@@ -6,7 +6,6 @@ import dev.tern.core.Limits;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Result;
 import dev.tern.core.store.Store;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
@@ -35,7 +34,6 @@ final class FakeHost implements ShardHost {
   private final long[] epochs = new long[Limits.SHARDS];
   private final long[] assignments = new long[Limits.SHARDS];
   private final boolean[] fencing = new boolean[Limits.SHARDS];
-  private final long[] workBefore = new long[Limits.SHARDS];
   private long lastAssignment;
 
   FakeHost(World world, MembershipSettings settings) {
@@ -46,13 +44,6 @@ final class FakeHost implements ShardHost {
     this.store = fakeStore.from(loop);
     this.membership = new Membership(loop, loop, store, world.directory.from(loop), settings);
     loop.post(world.random.nextInt(100), () -> membership.start(this));
-  }
-
-  /** Changes the load from now on, where setting the field would rewrite the count of all work. */
-  void carry(IntToLongFunction nextPerS, double nextCapacityPerS) {
-    Arrays.setAll(workBefore, it -> work(it) - nextPerS.applyAsLong(it) * world.nowMs / 1000);
-    workPerS = nextPerS;
-    capacityPerS = nextCapacityPerS;
   }
 
   Address address() {
@@ -132,7 +123,7 @@ final class FakeHost implements ShardHost {
 
   @Override
   public long work(int shard) {
-    return workBefore[shard] + workPerS.applyAsLong(shard) * world.nowMs / 1000;
+    return workPerS.applyAsLong(shard) * world.nowMs / 1000;
   }
 
   @Override

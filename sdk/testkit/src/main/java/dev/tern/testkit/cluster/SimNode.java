@@ -13,7 +13,6 @@ import dev.tern.core.directory.Directory;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.host.Host;
 import dev.tern.core.host.HostSettings;
-import dev.tern.core.host.IdleActorRelay;
 import dev.tern.core.port.Address;
 import dev.tern.core.port.Loop;
 import dev.tern.core.quarantine.Quarantine;
@@ -24,8 +23,6 @@ import dev.tern.testkit.world.SimNetwork;
 import dev.tern.testkit.world.SimProcess;
 import dev.tern.testkit.world.World;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -142,7 +139,6 @@ public final class SimNode {
             cluster.checksBuilds
                 ? lastServed
                 : cluster.catalog.schema().fingerprint() ^ cluster.digest);
-    IdleActorRelay relay = new IdleActorRelay();
     for (int i = 0; i < region.shape.loops(); i++) {
       Loop loop = process.newLoop();
       SimNetwork.Endpoint network = cluster.internet.bind(process, address(i));
@@ -176,7 +172,6 @@ public final class SimNode {
               cluster.wiring.settings(
                   HostSettings.defaults(region.shape.memoryBytes())
                       .withThresholds(cluster.thresholds)));
-      host.carryIdleActorsBy(relay);
       cluster.stats.add(host.stats());
       loops.add(new Run(loop, network, membership, host));
       boolean first = i == 0;
@@ -187,16 +182,6 @@ public final class SimNode {
             }
             membership.start(host, build);
           });
-    }
-  }
-
-  /** Has the loop with most shards seem full, so that it spills some if the node has another. */
-  public void overwork(long ms) {
-    if (process.alive() && loops.size() > 1) {
-      Run fullest =
-          Collections.max(
-              loops, Comparator.comparingInt(it -> it.membership().nodeShards().ofLoop()));
-      process.overwork(fullest.loop(), ms);
     }
   }
 

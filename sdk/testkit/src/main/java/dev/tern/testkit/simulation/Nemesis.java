@@ -24,8 +24,6 @@ import java.util.function.Predicate;
 
 /** Deals faults, several at a time, for the length of a storm, and notes when each was in force. */
 final class Nemesis {
-  private static final long OVERWORK_MS = 4000;
-
   private static final long RUN_ON_MS = 4000;
   private static final long POLL_MS = 200;
 
@@ -128,8 +126,6 @@ final class Nemesis {
                 + ms
                 + " ms");
     Predicate<SimProcess> isNode = it -> it.name().equals(node.name());
-    // So that shards are moving between a node's loops as later faults strike.
-    node.overwork(OVERWORK_MS);
     switch (fault) {
       case CRASH -> takeDown(node, ms, SimNode::crash);
       case POWER_LOSS -> takeDown(node, ms, SimNode::losePower);

@@ -7,7 +7,6 @@ import java.util.Queue;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
 
 /** One run of one process. A restart is a new process of the same name. */
 public final class SimProcess {
@@ -40,8 +39,6 @@ public final class SimProcess {
   private long readingNanos;
   private long lagsUntilNanos;
   private int lagMicros;
-  private @Nullable Loop overworked;
-  private long overworkedUntilNanos;
 
   /** When the work that the process has begun will be over. Until then it begins no other. */
   private long busyUntilNanos;
@@ -111,12 +108,6 @@ public final class SimProcess {
   public void lag(long ms, long micros) {
     lagsUntilNanos = world.nanos() + ms * World.MS;
     lagMicros = Math.clamp(micros, 0, Integer.MAX_VALUE);
-  }
-
-  /** Has one of its loops, and no other, report for a while that it never rests. */
-  public void overwork(Loop loop, long ms) {
-    overworked = loop;
-    overworkedUntilNanos = world.nanos() + ms * World.MS;
   }
 
   /** Has the turn that is running take so much longer. */
@@ -198,11 +189,6 @@ public final class SimProcess {
         busyUntilNanos = Math.min(nowNanos() + readingNanos, starvedUntilNanos);
       }
       return originNanos + nowNanos();
-    }
-
-    @Override
-    public double takeBusyShare() {
-      return equals(overworked) && world.nanos() < overworkedUntilNanos ? 1 : 0;
     }
 
     @Override
