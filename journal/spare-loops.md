@@ -1,5 +1,7 @@
 # One working loop a node, and spares
 
+**This was built, measured and taken out again.** It saved 2 to 12% of a call's CPU, but [failovers were worse](#why-it-was-taken-out). [The code](unlanded-spare-loops.diff) is kept as a patch.
+
 ## The problem
 
 A loop that has a shard pays for each beat: a commit, a fence check, a word to a witness, and several wake-ups with cold caches. Shards were spread evenly over all loops,
@@ -12,12 +14,12 @@ so a node with two paid that twice. [At full size](where-time-goes.md#the-fifth-
 | `host.loops = 1` | As cheap. But a hot actor then empties a whole node, whose shards cost other nodes a further group each, and a node can never use more than one core for actors. |
 | One number of working loops for the whole region | Not built. The balancer would need no change, but one starved machine of 63 would widen them all. |
 | Level nodes, and then the loops within each | Not built. A node with more loops would get no more work than one with few. |
-| **Level the working loops, and let each node choose how many it has** | Kept. |
+| **Level the working loops, and let each node choose how many it has** | Built. |
 
 ## The design
 
 - **Which loops work is read from the shards' homes** (`WorkingLoops`), which a coordinator already stores. So nothing new is sent or stored, and a region of an older release is gathered by the ordinary rule.
-- **A node spills and gathers by itself** (`LoopPacking`), and no shard leaves it, so each loop stays with its node's group. [The rules](../runtime/core/membership.md#spare-loops) use 60% and 50%.
+- **A node spills and gathers by itself** (`LoopPacking`), and no shard leaves it, so each loop stays with its node's group. The rules use 60% and 50%.
   They were reasoned from [how punctual a busy loop is](moving-on-demand.md), and not tuned. Gathering is needed because loading, a failover or code that is not yet compiled can fill a loop for a while.
 - **Levelling does not fill a node that has spilled** from one that still has a spare. Otherwise the first node to spill would draw shards of other groups.
 - **Spares are the first heirs,** and there are as many heirs as before. So from 13 nodes of two loops on, a working loop keeps its one group through a failover. What a spare inherits is weighed with its node's working loop, so that it does not look like a light host.
@@ -34,7 +36,7 @@ Half of its actors were then cold. At full size a player calls once in 35 s, so 
 | Do not spill while most calls are loads | Waking is a surge of warm calls, and a load that is always cold needs its loops. |
 | Do not gather a loop that holds many actors | A node would stay spread for good after its first surge. |
 | Send the actors as messages, after the move | One could arrive after its actor had been loaded, changed and evicted. |
-| **Leave them in the process's memory, for the next owner to take as it opens** (`IdleActorRelay`) | Kept. Nothing is sent or stored. |
+| **Leave them in the process's memory, for the next owner to take as it opens** (`IdleActorRelay`) | Built. Nothing is sent or stored. |
 
 A carried actor stands for one read of the store, and takes the same path from there on. It is what that read would give, because:
 
@@ -67,7 +69,7 @@ The benchmark of four nodes with two loops each, against the commit before. Both
 **In that pair the hosts saved 14%, but the whole only 2%.** Two more pairs gave 67.1 against 76.1 µs, and 63.0 against 68.6 with carrying. So the gain is 2 to 12%, where the plan was 12. In the first a commit took 6.9 ms and not 6.2, and the groups synced more often.
 With the later change that sends a commit early to another node's leader, syncs were 0.057 and the whole 63.3 µs. On the beat of 3 ms, in turn on a busy machine, `--loops 1` took 81 µs against 89, and commits fell from 0.068 to 0.043.
 
-## What was worse, and is not yet measured again
+## Why it was taken out
 
 | run | with spares | without | what changed after it |
 | --- | --- | --- | --- |
@@ -75,7 +77,12 @@ With the later change that sends a commit early to another node's leader, syncs 
 | `failover.toml`, three pairs: the longest wait in the kill, ms | 938; 1,204; 1,614 | 836; 791; 827 | Working loops inherit too, so there are as many heirs as before. |
 | the same: windows missed, of 105 | 15; 39; 18 | 2; 17; 7 | That, and gathering takes 32 rounds and not 8. Some of the worst windows came before any fault, when nodes are gathered. |
 
-The last two of those pairs had carrying. No run on a quiet machine has the other two changes, so it is not shown that failovers are no worse. A costly turn of a hot actor that has no loop of its own now also delays twice as many calls.
+The last two of those pairs had carrying. A costly turn of a hot actor that has no loop of its own now also delays twice as many calls.
+
+With all of those changes, `players.toml` was no worse, but `failover.toml` still was, in two rounds beside `73e3d2378`. It missed 34 and 9 windows against 2 and 4, and the longest waits in the pause, the kill and the power loss were longer by 0.04 to 0.7 s.
+The longer beat without spares had missed fewer windows than that release. Why they stayed worse is not traced.
+
+[At full size](where-time-goes.md#the-sixth-run) the nodes of the busiest region had spilled by the peak, and both their loops were about 40% busy. So the saving is least where most calls are.
 
 ## Where a host loop's time goes now
 

@@ -4,6 +4,7 @@ import dev.tern.api.Instances;
 import dev.tern.api.spi.ActorMethod;
 import dev.tern.api.spi.ActorType;
 import dev.tern.api.spi.Input;
+import dev.tern.api.spi.Malformed;
 import dev.tern.api.spi.Output;
 import dev.tern.api.spi.codec.Migrations;
 import dev.tern.api.spi.codec.Names;
@@ -254,7 +255,11 @@ public final class Schema {
   }
 
   public static Schema read(Input in) {
-    return new Schema(in.readBytes(), in.readLong());
+    byte[] bytes = in.readBytes();
+    if (bytes.length == 0) {
+      throw new Malformed("a schema has no bytes");
+    }
+    return new Schema(bytes, in.readLong());
   }
 
   public void write(Output out) {
