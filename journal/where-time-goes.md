@@ -1,6 +1,6 @@
 # Where the time goes at full size
 
-[The fifth run](#the-fifth-run) is the latest, and [what stands in the way](#what-stands-in-the-way) follows it.
+[The sixth run](#the-sixth-run) is the latest, and [what stands in the way](#what-stands-in-the-way) follows it.
 
 ## The question
 
@@ -245,7 +245,7 @@ It was of `16333f65`, once: 63 servers of 5 to 7 cores, with two loops and about
 
 The machines differ, so no row is the gain of a change. Tern missed 1,062 windows, and the control missed too in 719 of them. So a third of the misses are Tern's alone.
 
-## What stands in the way
+## What stood in the way after it
 
 | | the measurement | next |
 | --- | --- | --- |
@@ -259,3 +259,51 @@ The machines differ, so no row is the gain of a change. Tern missed 1,062 window
 
 With a longer beat, one working loop a node and fewer questions about standbys, what does a call cost at full size, and how many are on time? How long does loading take?
 The data and its standbys need the disks of 63 servers, as before.
+
+## The sixth run
+
+**In short: every rule of safety held, 59% of players' updates were on time, and a call took 142 µs. That is 1.5 times the on-time updates for each core, and not twice. But 4,090 calls failed in the kill, where 5 had.**
+
+It was of `9c166c298`, once, untrained: 63 servers of 5 or 6 cores with two loops, about one group each, and one generator of 8 cores in each region. That commit had [spare loops](spare-loops.md), which were then taken out.
+The kill and the pause hit the hosts of the lobby's copies. Linux's send buffers were left at 4 MB, though [the manual](../docs/sizing.md#between-regions) says to raise them.
+
+| phase | took | limit | half done | 90% and last | computing | sending | disk | stolen | idle | what they waited for, and why the last were last |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| loading, with 39 s of founding and 30 of waking | 184 s | 80 s | 177 s | 184 s | 20% | 21% | 3% | 4% | 52% | Each large region took 104,000 to 122,000 actors a second, from its one generator. The last have the most actors. |
+| the peak from 60 to 120 s: a commit | 7.7 ms on average | 4 ms | | | 16% | 25% | 2% | 7% | 50% | 6.4 to 9.1 ms by region. The control's medians were 4.1 to 9.4. |
+| a call, over the whole peak | p50 18 ms, p99 260 | 6.5 and 20 ms: the control's median figures | | | | | | | | The bench blames slow syncs for 37% of late calls, its generators for 26% and loops for 24%. It names two starved machines above all. |
+| CPU | 142 µs a call, and 58 in tunnels | 15 µs | | | | | | | | From 60 to 120 s: host loops 57, store loops with guests and shipping 28, logs 19, applying 6, readers 6. Threads woke 710,000 times a second. |
+| the kill, the pause, the power loss: the longest wait | 7.1, 4.3, 3.9 s | 0.9 s | | | | | | | | The longest were tasks. 4,090, 0 and 0 calls failed. |
+| a restart after the power cut | 15 s | 4 s | 9 s | 14 and 15 s | | | | | | |
+| reading back | 98 s | 20 s | 73 s | 98 s | 22% | 16% | 2% | 8% | 51% | Hosts refused reads as waking too many actors. |
+
+| | the fifth run | the sixth |
+| --- | --- | --- |
+| players' reads and updates on time | 60%, 43% | 72%, 59% |
+| calls a second for each core that Tern used | 6,400 | 7,000 |
+| stolen | 13% | 7% |
+| windows that the control missed, of 120 | 80 | 41 |
+| windows that Tern missed, and those that the control made | 1,062; 343 | 1,128; 745 |
+
+**These machines were sounder, so much of the gain in punctuality may be theirs.** No row is the gain of a change. A window needs 99% on time, so about as many were missed.
+
+**The kill.** The dead node had led the lobby's group in frankfurt. Its successor's shipping fell 3.9 s behind, and took 40 s to catch up. All that left the region waited that long at the gate, so tasks and logins abroad ran out of time.
+A connection with a buffer of 4 MB has little to spare over that group's rate, which is the likely cause. That is inferred: the newer [pruned runs](pruned-runs.md) were in use too. It is [T2002](bugs/T2002-calls-fail-in-the-peaks-faults.md).
+
+### Pushed
+
+The load then rose to three times the peak's in 100 s, on the same data, with no fault and no read-back. Frankfurt's and singapore's generators were not ready in time, so only three regions took part.
+
+**Nothing broke.** Near the top they took 800,000 calls a second on 73 cores, which is 92 µs a call, and at least 97% succeeded. In oregon the share on time fell from 70% at 1.5 times the load to 9% at 3 times, and was 88% again 15 s after.
+Virginia had under 5% on time from the first half minute, and up to 11% of its calls failed after the surge, while its servers refused far fewer. We suspect its generator, and did not trace it. So the load that breaks a region was not found.
+
+## What stands in the way
+
+| | the measurement | next |
+| --- | --- | --- |
+| A node has too few calls to fill its beats | 142 µs at 9,600 calls a second for each node, and 92 at 20,000. [No method of Tern's is large](spare-loops.md#where-a-host-loops-time-goes-now) | Fewer, busier nodes. These disks need 63 for the data. |
+| The deadline leaves no room for a longer beat | The median call takes 18 of its 20 ms. [A beat of 9 ms](far-beat.md) loses more calls than it saves CPU | Machines whose round trip is under 1 ms. |
+| A starved machine keeps its work | One of virginia's lost 3.9 of its 6 cores throughout. Its syncs overlapped about 80% of that region's late calls in two of the faults. It was not named slow for the first 170 s | Judge a machine by its syncs too, and move replicas off it. |
+| The lobby's copy | A quarter of all calls, and 46% on time. Its answer waits for a commit of the busiest group | |
+| The generators | The bench blames them for 26% of late calls | Two for each large region. |
+| Failovers | 3.9 to 7.1 s | [A task needs a dozen turns of a full heir](failover-waits.md), and a new leader's shipping starts cold. |

@@ -1,6 +1,6 @@
 # C9401. Among half a million sockets, players were still present 13 s after they had gone
 
-**Partly fixed.** The storm is mended as [X10401](X10401-a-dead-gateways-players-shut-the-region-out.md), and [`left` no longer runs for connected players](../listening.md). Both were shown on one machine. A leave can still be late when its shard moves, as below.
+**Partly fixed.** The storm is mended as [X10401](X10401-a-dead-gateways-players-shut-the-region-out.md), and [`left` no longer runs for connected players](../listening.md). Both [held among half a million](../limits-at-scale.md#half-a-million-sockets), where 21 leaves were still late. A leave can still be late when its shard moves, as below.
 
 Three earlier causes were mended, and one was the bench's. [A second run](../full-gateways.md#half-a-million-again) of that size still had 101 late leaves. After a kill, a storm of handshakes starved the region, and `left` ran for thousands of connected players.
 

@@ -17,12 +17,12 @@ Each of these is open, or fixed only in part. Its page says what is left.
 ### Lost data and wrong answers
 
 - One piece of blocking work can be told another's result, if the two differ only where Tern does not look, or a build puts other work in the very same place. [A10601](A10601-work-hears-anothers-result.md)
-- A confirmed view goes back if no node that is left knew of it, and the sequencer is out of reach, or is late and has lost its host too. @N9
-- An HTTP update that is sent again takes a later place if neither its copy's successor nor its sequencer has its note. @N10
-- After `tern restore-actor` of one of a `SeasonBoard`'s actors, its quick ranks are off until its next count. @O12703
-- After a whole restore, the repeat of a numbered update that an erased shared actor had applied is rejected. @O12704
+- A confirmed view goes back if no node that is left knew of it, and the sequencer is out of reach, or is late and has lost its host too. [N9](N9-a-confirmed-view-goes-back.md)
+- An HTTP update that is sent again takes a later place if neither its copy's successor nor its sequencer has its note. [N10](N10-a-resent-update-takes-a-later-place.md)
+- After `tern restore-actor` of one of a `SeasonBoard`'s actors, its quick ranks are off until its next count. [O12703](O12703-a-board-misses-that-one-partition-was-put-back.md)
+- After a whole restore, the repeat of a numbered update that an erased shared actor had applied is rejected. [O12704](O12704-an-erased-actors-update-passed-for-lost.md)
 - Store nodes that retired before disk format 8 are told who replaced them only if they were founders. [KN10](KN10-unreleased-group-moves-forked-a-shard.md)
-- A field that was added before disk format 5 follows a change of its initial value, if the build that comes with the upgrade to format 9 makes it, or the value is large. @D113
+- A field that was added before disk format 5 follows a change of its initial value, if the build that comes with the upgrade to format 9 makes it, or the value is large. [D113](D113-a-new-initial-value-changed-stored-actors.md)
 
 ### Security
 
@@ -37,9 +37,9 @@ Each of these is open, or fixed only in part. Its page says what is left.
 - A large commit to a frozen PostgreSQL primary blocks its node's commits, even after a failover. [C11102](C11102-a-large-commit-to-a-frozen-primary-blocks-a-node.md)
 - While each commit of PostgreSQL takes over 1.5 s, no update gets a verdict. [C11104](C11104-commits-of-over-1500-ms-never-end.md)
 - `tern check` passes a build that lacks a service's provider, and the upgrade leaves a node down. [K10705](K10705-the-check-passes-a-build-that-lacks-a-service.md)
-- A task is listed as stuck if its work captures a changing text that is made anew for each turn of a loop, or after two kinds of harmless edit. @E11503, @E11504
+- A task is listed as stuck if its work captures a changing text that is made anew for each turn of a loop, or after two kinds of harmless edit. [E11503](E11503-a-changed-value-strands-a-task.md), [E11504](E11504-a-harmless-deploy-strands-a-task.md)
 - A dropped constant can still strand a task, which is then listed. [K10703](K10703-a-dropped-constant-strands-calls.md)
-- On 500 machines of one core, the peak overloads the nodes that all others connect to, and after a power cut no region confirmed for three minutes. @K9601
+- On 500 machines of one core, the peak overloads the nodes that all others connect to, and after a power cut no region confirmed for three minutes. [K9601](K9601-a-storm-of-dials-kept-a-region-out-of-service.md)
 - Going back a build can freeze an actor whose new field shares a collection. [U2008](U2008-going-back-froze-actors.md)
 - With one node down, the other two wait for it after a second power loss, if both restart together, or if both restart on disks that were full. [KN15](KN15-with-a-zone-down-a-second-machine-that.md), [S3101](S3101-two-full-disks-mended-in-turn-wait-for-the-absent.md)
 - Blocking work that fills the heap between waits, or on its own threads, ends node after node. Work that fills it quickly can end one now and then. [E221](E221-a-tasks-work-ended-node-after-node.md)
@@ -58,8 +58,8 @@ Each of these is open, or fixed only in part. Its page says what is left.
 
 ### Refused, late or doubtful answers
 
-- After a cut, no verdict leaves a home with a `@Survives` method until its standby has what is still alive of the cut's log. @X10404
-- A copy that crashes as a cut begins, on a slow store or with a very large view, can refuse all tentative calls. @X11704
+- After a cut, no verdict leaves a home with a `@Survives` method until its standby has what is still alive of the cut's log. [X10404](X10404-verdicts-stand-still-after-a-cut-has-healed.md)
+- A copy that crashes as a cut begins, on a slow store or with a very large view, can refuse all tentative calls. [X11704](X11704-a-restart-in-a-cut-leaves-no-tentative-view.md)
 - Once a presence gains an `@Added` parameter, every watch of it ends as invalid. [K10709](K10709-an-added-parameter-ends-every-presence.md)
 - With PostgreSQL's disk full, `/readyz` says 200 and sound hosts are blamed. [C11103](C11103-a-full-database-passes-for-sound.md)
 - A silent player's leave can be late when his shard moves. [C9401](C9401-players-left-late-among-half-a-million.md)
