@@ -133,7 +133,9 @@ public final class InheritedReceipts {
    */
   static long judgingTimeS(Shard shard) {
     long oldS = shard.meta().beforeAnyLull(shard.clockS() - RECENT_S);
-    return Math.max(oldS, shard.meta().writtenOffS()) + RECENT_S;
+    long writtenOffS = shard.meta().writtenOffS();
+    // 0 says that none has been, as on a young shard.
+    return (writtenOffS == 0 ? oldS : Math.max(oldS, writtenOffS)) + RECENT_S;
   }
 
   /** The leaving shard's clock, to be bequeathed last. {@code beganS} is on the heir's clock. */

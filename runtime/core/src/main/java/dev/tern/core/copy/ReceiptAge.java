@@ -33,7 +33,7 @@ final class ReceiptAge {
   }
 
   private static long byAgeS(Shard shard) {
-    return InheritedReceipts.judgingTimeS(shard) - InheritedReceipts.RECENT_S;
+    return Math.max(0, InheritedReceipts.judgingTimeS(shard) - InheritedReceipts.RECENT_S);
   }
 
   private static boolean standsStill(Shard shard) {
