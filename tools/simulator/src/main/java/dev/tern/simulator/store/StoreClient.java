@@ -119,8 +119,7 @@ final class StoreClient {
   private void act() {
     int draw = loop.random().nextInt(100);
     if (draw == 0) {
-      // An idle owner sleeps through an outage, and then still believes in its epoch.
-      loop.scheduleMs(loop.random().nextInt(LONGEST_IDLING_MS), () -> later(this::check));
+      idle(loop.random().nextInt(LONGEST_IDLING_MS));
     } else if (draw < 10) {
       fence();
     } else if (draw < 35) {
@@ -129,6 +128,25 @@ final class StoreClient {
       stageAndAppend();
     } else {
       append(new Output(), this::act);
+    }
+  }
+
+  /** An idle owner sleeps through an outage, and then still believes in its epoch. */
+  private void idle(int ms) {
+    world.trace(() -> name + " idles for " + ms + " ms on " + subject());
+    Loop.Timer alarm = loop.scheduleMs(ms, this::wake);
+    cluster.idleOwners.put(this, alarm);
+  }
+
+  /** Ends its idling, if that has not ended yet. */
+  void wakeEarly() {
+    loop.execute(this::wake);
+  }
+
+  private void wake() {
+    if (cluster.idleOwners.remove(this) instanceof Loop.Timer alarm) {
+      alarm.cancel();
+      later(this::check);
     }
   }
 

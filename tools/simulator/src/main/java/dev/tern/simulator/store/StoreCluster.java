@@ -4,6 +4,7 @@ import dev.tern.core.ActorId;
 import dev.tern.core.directory.Claim;
 import dev.tern.core.directory.Topology;
 import dev.tern.core.port.Address;
+import dev.tern.core.port.Loop;
 import dev.tern.core.store.GroupLayout;
 import dev.tern.core.store.LogVector;
 import dev.tern.simulator.disk.SimDisk;
@@ -73,6 +74,9 @@ final class StoreCluster {
 
   /** The names of the machines whose clients hold still while the others go on. */
   final Set<String> quietMachines = new HashSet<>();
+
+  /** The clients that idle, or did when their process ended, with the timers that wake them. */
+  final Map<StoreClient, Loop.Timer> idleOwners = new LinkedHashMap<>();
 
   /** Whether storms may drop logs, as erasures do. Scripts count on the logs that they make. */
   boolean purgesInStorms;

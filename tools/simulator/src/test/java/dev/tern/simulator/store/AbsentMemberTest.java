@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.simulator.disk.SimDisk;
 import dev.tern.testkit.world.SimLinks;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -17,6 +18,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
  */
 final class AbsentMemberTest {
   private static final int ROUNDS = 4;
+  private static final int GO_ON_MS = 10_000;
+  private static final int WAKE_EVERY_MS = 500;
 
   @Test
   void theOtherTwoGoOnThroughRestartsInTurn() {
@@ -336,8 +339,22 @@ final class AbsentMemberTest {
       }
     }
 
+    /**
+     * Both clients of a shard may idle for longer than the limit, and then nobody asks for a write.
+     * So those that idle are woken in its second half.
+     */
     void goesOn() {
-      assertThat(confirmsWithin(10_000)).as("the two go on:%s", cluster.status()).isTrue();
+      long sinceNanos = cluster.world.nanos();
+      BooleanSupplier confirmed = () -> cluster.hasConfirmed(sinceNanos);
+      for (int waitedMs = 0; waitedMs < GO_ON_MS; waitedMs += WAKE_EVERY_MS) {
+        if (waitedMs >= GO_ON_MS / 2) {
+          cluster.idleOwners.keySet().forEach(StoreClient::wakeEarly);
+        }
+        if (cluster.world.runUntil(confirmed, WAKE_EVERY_MS)) {
+          break;
+        }
+      }
+      assertThat(confirmed.getAsBoolean()).as("the two go on:%s", cluster.status()).isTrue();
     }
 
     void waitsForTheAbsent() {
