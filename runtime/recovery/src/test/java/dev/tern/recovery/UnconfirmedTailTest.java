@@ -54,11 +54,7 @@ final class UnconfirmedTailTest {
   void itDoesNotReplaceWhatALaterCopyHolds(boolean moves, boolean laterIsOfDisks) {
     Drill twin = begun();
     StoppedStore committed = disksOf(twin);
-    if (moves) {
-      List.of("south", "west").forEach(it -> twin.confirm(it, append(7).withMoveHere()));
-    } else {
-      List.of(7L, 8L).forEach(tag -> twin.confirm("west", append(tag)));
-    }
+    writeTail(twin, moves);
     BackupFolder tail = save(new Disks(disksOf(twin), committed));
     changeOwners();
     drill.confirm("west", append(2));
@@ -73,6 +69,22 @@ final class UnconfirmedTailTest {
   @Test
   void aBackupNeedsNoWordOfWhereTheTailBegins() {
     restoreBesideATailOfUnknownStart(() -> drill.backUp(newFolder().path()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoesItNeedAWaiverThoughTheTailIsNamedAsNewer(boolean moves) {
+    Drill twin = begun();
+    writeTail(twin, moves);
+    BackupFolder disk = save(disksOf(twin));
+    changeOwners();
+    drill.confirm("west", append(2));
+    BackupFolder last = drill.backUp(newFolder().path());
+    loseWest();
+
+    drill.restore("east", last, disk);
+
+    assertThat(drill.confirm("east", append(9))).containsExactly(1L, 2L, 9L);
   }
 
   @Test
@@ -123,6 +135,19 @@ final class UnconfirmedTailTest {
   }
 
   @Test
+  void aDiskOfALaterEpochThatIsNamedAsNewerNeedsNoWaiver() {
+    BackupFolder last = drill.backUp(newFolder().path());
+    changeOwners();
+    drill.confirm("west", append(2));
+    BackupFolder disk = save(disksOf(drill));
+    loseWest();
+
+    drill.restore("east", last, disk);
+
+    assertThat(drill.confirm("east", append(9))).containsExactly(1L, 2L, 9L);
+  }
+
+  @Test
   void anOldDiskStillGivesTheOnlyStateOfAnActorThatHadLeftByTheBackup() {
     BackupFolder old = saveNow();
     changeOwners();
@@ -147,7 +172,7 @@ final class UnconfirmedTailTest {
     BackupFolder later = saveNow();
     ActorId actor = ActorId.of(SingleProbeType.INSTANCE.id(), "stays");
     assertThat(standingOf(actor, later)).isEqualTo(standingOf(actor, earlier));
-    lose();
+    loseWestWithWaivers();
 
     // The last named is read first.
     drill.restore("east", later, earlier);
@@ -167,6 +192,14 @@ final class UnconfirmedTailTest {
     return drill;
   }
 
+  private static void writeTail(Drill twin, boolean moves) {
+    if (moves) {
+      List.of("south", "west").forEach(it -> twin.confirm(it, append(7).withMoveHere()));
+    } else {
+      List.of(7L, 8L).forEach(tag -> twin.confirm("west", append(tag)));
+    }
+  }
+
   /** The tail's writer has gone, or it would have sent those batches again. */
   private void changeOwners() {
     drill.cluster.nodes().forEach(SimNode::crash);
@@ -175,15 +208,19 @@ final class UnconfirmedTailTest {
   }
 
   private void restore(BackupFolder... sources) {
-    lose();
+    loseWestWithWaivers();
     drill.restoreUnordered("east", sources);
     drill.world.runForMs(3000);
   }
 
-  private void lose() {
+  private void loseWest() {
     drill.region("west").destroy();
     drill.world.runForMs(5000);
     drill.declareLost("west");
+  }
+
+  private void loseWestWithWaivers() {
+    loseWest();
     drill.giveUp("west");
     drill.acceptsLoss = true;
   }
