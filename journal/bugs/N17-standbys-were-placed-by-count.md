@@ -1,6 +1,6 @@
 # N17. Standbys were placed by count, and filled their holders' disks
 
-**Fixed,** as far as moving one standby at a time can.
+**Partly fixed.** A small copy can still keep a large one from the only disks that can hold it.
 
 **Found by** [The runs of the peak at full size](../where-time-goes.md).
 
@@ -23,4 +23,4 @@ Until every node of every region has answered once, copies are counted as before
 
 **Cost** Each node adds up its files once in 20 s for each region.
 
-**Test** `PlacingByBytesTest` and `ClusterRoomTest`. The planted bugs are `N17-*`. On three real nodes, a standby left a disk that had just room for it within 15 s.
+**Test** `PlacingByBytesTest` and `ClusterRoomTest`. The case `aSmallCopyMakesWayForALargeOne` shows what is left, and is expected to fail. The planted bugs are `N17-*`. On three real nodes, a standby left a disk that had just room for it within 15 s.

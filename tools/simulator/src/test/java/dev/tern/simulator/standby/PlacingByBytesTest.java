@@ -19,6 +19,7 @@ import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Five regions that differ in their data and in their disks. */
 class PlacingByBytesTest {
@@ -41,6 +42,31 @@ class PlacingByBytesTest {
                 ? new RegionSize(1, 250)
                 : new RegionSize(random.nextInt(10, 40), random.nextInt(5, 60)));
 
+    assertAllComeToFitAndThenRest();
+  }
+
+  /** The small copy would fit in any region, and the large one only where the small one is. */
+  @Test
+  @ExpectedToFail("N17")
+  void aSmallCopyMakesWayForALargeOne() {
+    found(1);
+    SimRegion home = sites.sites().getFirst();
+    int large = home.entry().orElseThrow().id();
+    List<Integer> taken = List.of(large, sites.planOf(home).region());
+    SimRegion other =
+        sites.sites().stream()
+            .filter(it -> !taken.contains(sites.planOf(it).region()))
+            .findFirst()
+            .orElseThrow();
+    int small = other.entry().orElseThrow().id();
+    int roomy = sites.planOf(other).region();
+    Map<Integer, Integer> copies = Map.of(large, 100, small, 45);
+    measure(id -> new RegionSize(copies.getOrDefault(id, 1), id == roomy ? 140 : 95));
+
+    assertAllComeToFitAndThenRest();
+  }
+
+  private void assertAllComeToFitAndThenRest() {
     world.runForMs(40_000);
     long version = sites.topology().version();
     world.runForMs(15_000);
