@@ -67,6 +67,6 @@ Two of the home's three had stolen CPU throughout, as had those of its standby a
 
 ## What is left
 
-1. **The gate after a cut is the worst wait.** About 30 s of it costs the drain 30 million updates. [One pruned run](pruned-runs.md) was built for that later.
+1. **The gate after a cut is the worst wait.** About 30 s of it costs the drain 30 million updates. [One pruned run](pruned-runs.md) has since [ended that wait](limits-at-scale.md#the-lobby-at-full-size).
 2. The far windows for results stayed at 2 to 8 MiB. Results could go to the home's log whenever one is full, at the price of the busiest disk.
 3. The sequencer shares its loop with its region's copy, which the first stampede kept 90% busy.

@@ -66,3 +66,22 @@ It took 36 cores for 34,000 calls a second, and 44% of players' updates were on 
 - The store's loop compares whole identities, with all their founders, at each look (`IdentityAgent.retiredByNeighbours`). That was up to half of its samples on a node with little else to do.
 
 Next: a few connections between regions in place of one for each pair of loops, guests only on the nodes that hold their replicas, and copies that sleep until their link has room.
+
+## The lobby at full size
+
+`lobby.toml` on `6f70aa194`, on 15 servers and five generators of 8 cores, with buffers of 32 MB. That commit had [spare loops](spare-loops.md).
+
+**The gate is no longer the wait, but the run is `UNSAFE` again: 37 million tentative updates had no verdict when time was up, where 32 million had.** Nothing was forked, lost or applied twice, and every actor was read back. For the first time it was not void.
+
+| | [the second run](full-size-lobby.md#the-second-run) | this one |
+| --- | --- | --- |
+| the home's gate was shut after the heal for | about 35 s | under 10 s. Two pruned runs carried 198 MiB for 1,856 MiB of log, and the second left after 4.6 s |
+| ordered a second under load, once it was open | 860,000 to 1.18 million | 1.0 to 1.2 million |
+| in the stampede | 260,000 to 370,000 | 100,000 to 510,000 |
+| with no load | 1.1 to 2.2 million | 740,000 to 1.03 million |
+
+The far regions' backlog was 41 million after the heal, and fell to 25 million in 40 s. The stampede, which doubles the load, then took it to 48 million in 30 s. Far regions were hardly slowed for its first 20 s, while ordering all but stood still.
+
+So two things stand in the way. **Ordering is too slow,** at 1.2 million a second where 1.65 are needed, while two fifths of the home's cores are idle. And **the home's own copy starves the sequencer in a surge:** they share a loop, and the threads that order and rebase fell from 1.2 cores to 0.2. Neither was profiled, and why ordering with no load was slower than before is not traced.
+
+After the home's kill, far regions were slowed for 40 s, and singapore had three quarters of its calls refused for part of that. 4.4 million calls failed.

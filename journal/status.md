@@ -1,14 +1,19 @@
 # Status
 
 What has been mended, measured and not run since `73e3d2378`. [The known issues](../README.md#known-issues) list what is open,
-and [that release's status](status-73e3d2378.md) has the last figures of speed, and its own gaps, which still stand.
+and [that release's status](status-73e3d2378.md) has its own figures and gaps, which still stand.
 
 ## Next
 
-1. Losses and wrong answers that are left: the first lines of [the open bugs](bugs/README.md#lost-data-and-wrong-answers). D113 and the `SeasonBoard` have not been touched.
-2. Speed, and the standby's gate ([X10404](bugs/X10404-verdicts-stand-still-after-a-cut-has-healed.md)). Begin by timing `73e3d2378` against this code: **no fix has been timed.** Its costs were only counted or estimated.
-3. Runs at full size. The three storms were mended on one machine only: half a million sockets, the lobby from sockets, and 137 small machines.
-4. What is under [Not run](#not-run) and [Leads](#leads).
+1. **What [the runs at scale](limits-at-scale.md) showed.** Three of the four are still unsafe or down.
+   - 500 small machines did not come back from a power cut ([K9601](bugs/K9601-a-storm-of-dials-kept-a-region-out-of-service.md)). Each node has 2,700 connections, and waiting copies are visited in every round.
+   - The lobby leaves 37 million updates with no verdict ([KN21](bugs/KN21-with-750000-updates-a-second-22-million-queued.md)). Ordering is too slow, and the home's copy starves it in a surge.
+   - 21 leaves of 64,523 were late among half a million sockets ([C9401](bugs/C9401-players-left-late-among-half-a-million.md)).
+   - The lobby from sockets is safe, but serves 59% of its capacity.
+   - In [the peak](where-time-goes.md#the-sixth-run), one kill failed 4,090 calls, where 5 had failed ([T2002](bugs/T2002-calls-fail-in-the-peaks-faults.md)). Run it with send buffers of 32 MB, to tell those from the pruned runs.
+2. **Tests from outside** of the newest changes, which nobody but their authors has tried: pruned runs, the gathered positions of standbys, placing by bytes, witnesses past a shut gate, the marks that rank copies in a restore, `--without-spare`, a region that has left, steady values in tasks, versions that are told abroad, handovers on the link, the directory's filter, the far beat, and dials that take turns.
+3. What is left of the losses and wrong answers: the first lines of [the open bugs](bugs/README.md#lost-data-and-wrong-answers).
+4. Crashes, hangs and security, which have had no attempt in this release. Then [Not run](#not-run) and [Leads](#leads).
 
 Wire 9, disk 9 and backup 8 are unreleased, and may still change. No data of theirs is stored in `tests/old-data` yet.
 
@@ -25,12 +30,15 @@ Wire 9, disk 9 and backup 8 are unreleased, and may still change. No data of the
 | A view runs a chosen key only if its prefix surely lacks it | [keys-of-other-regions.md](keys-of-other-regions.md) |
 | Handshakes and dials are paced, and a starved node drops no player | [handshakes.md](handshakes.md), [listening.md](listening.md) |
 | A hot actor's calls are admitted at the rate that it finishes them | [overload.md](overload.md) |
+| A standby that was away is sent one pruned run, and a gated sequencer is heard | [pruned-runs.md](pruned-runs.md) |
+| A beat of 6 ms between machines; fewer questions about standbys; quicker loading | [far-beat.md](far-beat.md), [standby-positions.md](standby-positions.md), [loading.md](loading.md) |
 
 [The list of bugs](bugs/README.md) has each one, in its last table.
 
 ## Measured
 
-All on one machine, which was three to five times overloaded, unless said.
+[The timings](timings.md) have every run in turn with `73e3d2378`, and [the sixth run](where-time-goes.md#the-sixth-run) and [the runs at scale](limits-at-scale.md) those on separate machines.
+The rest was on one machine, which was up to five times overloaded, unless said.
 
 | what | result | goal |
 | --- | --- | --- |
@@ -41,7 +49,9 @@ All on one machine, which was three to five times overloaded, unless said.
 | Fresh seeds of `TurnGateTest`, `TaskRacesTest`, `WorkMarksTest` and `--kind copies` | 2,000 each passed, each before later changes to the same code | thousands, on the last code |
 | Fresh seeds of `BegunTasksTest` | 1,350 passed | the same |
 | Fresh seeds of all kinds, and of `--kind recovery` | 400 and 150 passed, before the fixes of views, epochs and erasures. Those had 60 to 400 each, and N9 and N10 only 16 | the same |
-| `./tern test`, on `a297dfeb6`, with nothing beside it | 6,914 passed and 2 failed, in 1,572 s. Both were then mended. The whole has not run since | none fails; 900 s |
+| The first verdict after a cut ([X10404](bugs/X10404-verdicts-stand-still-after-a-cut-has-healed.md)) | 10 s in five regions, once, where the least is 6. 26 s in `./tern bugs X10404`, where it was 102 and the least is 17 | 10 s |
+| Fresh seeds after the changes for speed and standbys | About 3,000 in all, each on its author's code and none on the last. Two failed: see [Unexplained](#unexplained) | thousands, on the last code |
+| `./tern test`, on `9ebe44400` | CIRESULT | none fails; 1,500 s |
 
 ## Promises and checks that changed
 
@@ -51,12 +61,21 @@ All on one machine, which was three to five times overloaded, unless said.
 - `StarvedPresenceTest` first allowed 25 s for a leave, and now 38 s. It bounds no lateness closely.
 - A handover to a resident is a new alarm, which fails a seed.
 - `LeaderBesideHostsTest` no longer judges a hand-over that begins within 10 ms of its successor's death, since that one had already agreed. One timing of ten had shifted there. Most timings must still be judged. A review found it nearly as strict: it does not check that the successor had answered.
+- The throttle may now refuse in a surge after a cut, and while a standby catches up. The promises say so. That is what makes a backlog shrink, and it is a new condition there.
+- A keyed update may wait 750 ms after a move, where the limits said 250. That is the price of [N10](bugs/N10-a-resent-update-takes-a-later-place.md).
+- The exceptions for N9 and N10 are narrower, and not gone.
+- `SeparateSavesJudge` is new, and asks only the machine that had no trouble whether its disk knows its commits. It had failed 2 of 300 seeds on replicas that were just refilled. It could ask all but those.
+- `AbsentMemberTest` wakes idle clients in the second half of its wait, since both of a shard's could sleep through it. `LostStandbyIT` now expects a refusal before `--without-spare`. `CatchUpTest` no longer demands that half a log be pruned. Each was read by someone else.
+- The bench's players give up at a final refusal, as released clients do. So its figures of overload are not comparable with earlier ones.
 - The simulator no longer repeats a call whose twin is unanswered, and its judge no longer excuses a refused update that was applied.
 
 ## Not run
 
-- Any timing, and anything on more than one machine. `./tern promises` and `./tern audit`. The new code's duplicates have not been gone through, and six changed files have over 600 lines.
-- What is left of O11602, O11603 and K9601 has no marked case.
+- `./tern promises` and `./tern audit`. The peak and the lobby at full size without spare loops, which both runs had. A load that breaks a region. The new code's duplicates have not been gone through, and six changed files have over 600 lines.
+- What is left of K9601, L9 and N15 has no marked case. KN26, KN27 and T9001 had no attempt that helped.
+- A cold start with millions of actors under load, a wiped standby under load, and an hour of pooled keys.
+- On real processes: a promotion in the middle of a pruned run, a throttle behind a shut gate, `tern lose --stopped`, N9 and N10.
+- The planted bugs of N61, G63 and of steady values. X12002 and KN32 have none.
 - Tests that were not seen to fail without their fixes: those of N2, F3, O11601, O11602, O11207, O11209, E11505 and E11507, the clients' budgets, and `RebaseRunner`'s new halt.
 - The planted bugs of A10604, A10605, A10606, V11001, K10710, K10703, N5, N6 and E8003. A10609 has none under its name.
 - On real processes: the fixes of K10710, O11204, V11001, A10604 to A10606, T9601 and N2 to N4. S10001 and A10609 are races, and passed once each.
@@ -69,6 +88,9 @@ All on one machine, which was three to five times overloaded, unless said.
 
 - One fresh seed of 26 of `--kind recovery` failed on `2470bb3c5`. Its number and message were lost, and 193 later ones passed.
 - In a record of 145,000 answers on an overloaded machine, three leaves were late and several hundred calls failed. Nothing confirmed was lost. One restore was 109 gold short, beside dead letters that were not counted.
+- `--kind calls` with seed 7300203 or 734002 broke `DeclinedIsNeverApplied`, on the code of their day. The simulated network repeats a call and drops its first answer, and the twin is refused as too late. TCP does not do that. `DuplicatedCalls` should wait until that answer has arrived.
+- Three of 40 fresh seeds of `HotActorAfterCutTest` miss its bound by under a second. `HotActorOverloadTest` sheds a few calls after its surge on another seed.
+- Why failovers were worse with [spare loops](spare-loops.md).
 - `SocketTest` fails on an overloaded machine.
 - N23, N28 and KN30 were not traced.
 
@@ -76,13 +98,12 @@ All on one machine, which was three to five times overloaded, unless said.
 
 Most are from reading, and none has a test that fails.
 
-- A restore drops an erased multi-instance actor's verdicts on numbered updates. A swap of prefixes between issuers of one name is not seen.
-- `UnfinishedTaskAnswers.causedBy` takes a callee's lost end for a passing fault.
-- `tern lose` goes on after a minute if the holder is silent, and no restore asks about a spare that was ahead. `Promotion.isPossible` reads a failure to empty the spare as "cannot be promoted".
-- If versions and clocks are level, the order of a restore's sources decides.
+- A restore does not see a swap of prefixes between issuers of one name.
+- A build with no `@Survives` method gives its standby up just after a cut of over 30 s has healed.
+- Founding takes 50 s on separate machines, whatever their number.
+- `ParityFile` warns of a missing file for many snapshots under load.
 - A copy whose line is already late refuses light callers too. On one commit `HotActorOverloadTest` lost the first 6 of 100 so; twelve seeds on a later one lost none. That belongs to KN13.
 - The final refusals of an overload have not met the check of the promises. Another checker took them for doubts.
 - A call's deadline is not forwarded abroad, and a gateway does not take back a call whose socket has closed.
 - A socket client with random or reused ids has new calls taken for retries in an overload.
 - A throttled socket counts as alive until its buffer has drained.
-- Nobody answers `AskKeys` for an actor that was deleted, so its successor's chosen keys may be refused for 21 minutes.

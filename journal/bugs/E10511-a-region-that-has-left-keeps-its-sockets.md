@@ -1,5 +1,7 @@
 # E10511. A promoted region that had left kept its sockets, and said that it was ready
 
+**Fixed.**
+
 **Found by** a test that built and ran a game from outside, as a studio would.
 
 **Showed** After a promoted region had left, its nodes ran on in their holder. `/readyz` was 200, though new sockets were refused.

@@ -1,5 +1,7 @@
 # G63. An emptied replica followed the leaders of both directories
 
+**Fixed.**
+
 **Found by** `OldDirectoryTest`, in one timing, after other changes had shifted its messages.
 
 **Showed** The founding region ran a second directory on old disks, and both directories had a leader in term 2. After the healing, the node that was a member of both took an append from each. The simulator stopped there, with `OneLeaderPerTerm`. It was not tried on real processes.

@@ -1,5 +1,7 @@
 # K10704. A restored matchmaker never matched again
 
+**Fixed.**
+
 **Found by** a test of a secured cluster, and of the tools that deploy and repair, from outside.
 
 **Showed** After `tern restore-actor` gave a `Matchmaker` a state with a ticket, ten new tickets of ten were confirmed, and none was matched or dropped. It took a queue that was empty just before the restore.

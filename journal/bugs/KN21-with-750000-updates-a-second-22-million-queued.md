@@ -11,7 +11,7 @@
 **On five sites** [`lobby.toml` ran twice at this load](../full-size-lobby.md). Its drain stood still for 30 and 35 s after the heal, while the home's log was shipped, and 24 and 32 million updates had no verdict when time was up.
 Between the runs a save was let hold more verdicts, and ordering under load went from at most 880,000 a second to 1.18 million. It needs 1.65 million.
 
-Since then the standby is sent [one pruned run](../pruned-runs.md), and far regions are [slowed while it catches up](N16-a-gated-sequencer-looks-silent.md). The rate of ordering is as it was.
+Since then the standby is sent [one pruned run](../pruned-runs.md), and far regions are [slowed while it catches up](N16-a-gated-sequencer-looks-silent.md). The rate of ordering is as it was. In [a third run](../limits-at-scale.md#the-lobby-at-full-size) the gate opened within 10 s, and 37 million were still left.
 
 **Left to try** [That page lists it](../full-size-lobby.md#what-is-left).
 

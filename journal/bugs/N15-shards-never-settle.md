@@ -13,3 +13,5 @@
 **Left** The later runs at full size did not record their moves. Never moving quiet shards was weighed and not built: by the same replay it loses 3.8% of calls against 3.5%, and it would leave a node that is really in trouble full.
 
 **Test** `SlowMachineTest` holds that a mild spell moves only the hot shard, and that a wavering lag moves each shard once. No case shows what is left.
+
+**At full size** In [the sixth run](../where-time-goes.md#the-sixth-run), 3.8 shards moved a second from 60 to 120 s, those between a node's loops included. Only 7% of the CPU was stolen there, so that settles little.

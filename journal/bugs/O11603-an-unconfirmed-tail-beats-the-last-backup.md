@@ -1,5 +1,7 @@
 # O11603. An old disk's unconfirmed tail beat the last backup
 
+**Partly fixed.** What is left is below.
+
 **Showed** A store's leader is cut off under load, and stays down. The other two nodes confirm more, a whole backup is taken, and their disks are lost. A restore of that backup with the old leader's disk exited with 0. Some actors lacked updates that the backup held, and had unconfirmed ones in their place.
 
 **Cause** `StoppedReplica.histories` drops a deposed leader's tail only if a newer disk is in the same command. Across sources, `BackedUpState` took the later move and then the higher version, and the tail had used the same versions for other updates.

@@ -4,7 +4,7 @@ These are the bugs that were known in `675720e5` or `77c1a9ed`, and those that w
 Each page says how its bug showed, its cause, its fix and its test. [The open ones](#the-open-ones) come first,
 and [the waits and refusals](../cost-of-safety.md) say what the fixes cost.
 
-Of 828 bugs, 690 are fixed, 16 are stated limits, 85 are partly fixed and 37 are open.
+Of 842 bugs, 706 are fixed, 16 are stated limits, 87 are partly fixed and 33 are open.
 A bug counts as partly fixed if its page admits that any of it is left, other than a limit that the manual states. The list is not complete: each area that was read closely gave more.
 
 A test class in the last column has a case that is marked `@ExpectedToFail` with the bug's id. `./tern bugs ID` runs [a script](../../tests/bugs/README.md) on real processes.
@@ -16,6 +16,7 @@ Each of these is open, or fixed only in part. Its page says what is left.
 
 ### Lost data and wrong answers
 
+- In a restore from two saves of stopped disks, a dead tail can still win if the earlier is of PostgreSQL or of backup format 7. [O11603](O11603-an-unconfirmed-tail-beats-the-last-backup.md)
 - One piece of blocking work can be told another's result, if the two differ only where Tern does not look, or a build puts other work in the very same place. [A10601](A10601-work-hears-anothers-result.md)
 - A confirmed view goes back if no node that is left knew of it, and the sequencer is out of reach, or is late and has lost its host too. [N9](N9-a-confirmed-view-goes-back.md)
 - An HTTP update that is sent again takes a later place if neither its copy's successor nor its sequencer has its note. [N10](N10-a-resent-update-takes-a-later-place.md)
@@ -90,6 +91,8 @@ Each of these is open, or fixed only in part. Its page says what is left.
 - A task is in doubt if another region asks for its actor. [P-11](P-11-a-move-runs-out-of-time-behind-tasks.md)
 - Calls end in doubt after most of a region's clocks have gone back. [KN28](KN28-calls-end-in-doubt-after-most-of-a.md)
 - A promoted region can be declared lost only while its holder is stopped. [R1001](R1001-a-promoted-region-cannot-be-lost-alone.md)
+- A small standby can keep a large one from the only disks that can hold it. [N17](N17-standbys-were-placed-by-count.md)
+- Shards may never settle on machines that are starved in spells. [N15](N15-shards-never-settle.md)
 - A promotion may take over 60 s if the standby was far behind. [KN32](KN32-a-promotion-can-be-slow.md)
 - Traffic does not go round a link that is only slow or lossy. [KN33](KN33-no-detour-round-a-slow-link.md)
 - `tern check` and a node do not make the same checks of a build. [U17](U17-libraries-load-differently.md), [D160](D160-a-drop-after-going-back-spared-the-wrong-build.md), [D21](D21-old-build-with-the-same-schema.md), [U60](U60-an-old-build-in-an-up-to-date-region.md)
@@ -961,7 +964,7 @@ These are suspicions from reading, or places where nobody has looked.
 | [E10508](E10508-a-confirmed-task-was-in-doubt-when-repeated.md) | A confirmed task was in doubt when repeated. | fixed |
 | [E10509](E10509-sleepers-never-woke-behind-their-callers.md) | Sleepers never woke behind the tasks that awaited them. | fixed |
 | [E10510](E10510-a-trade-overtook-a-due-reset.md) | A trade overtook a reminder that was due. | fixed |
-| [E10511](E10511-a-region-that-has-left-keeps-its-sockets.md) | A promoted region that has left keeps its sockets, and says that it is ready. | **open** |
+| [E10511](E10511-a-region-that-has-left-keeps-its-sockets.md) | A promoted region that had left kept its sockets, and said that it was ready. | fixed |
 | [E11501](E11501-an-upgrade-strands-a-retry.md) | An upgrade stranded each task that retried or polled. | fixed |
 | [E11503, E11502 and E11508](E11503-a-changed-value-strands-a-task.md) | A captured value that changed stranded a task. | **partly fixed** |
 | [E11504](E11504-a-harmless-deploy-strands-a-task.md) | Harmless deploys stranded sleeping tasks. | **partly fixed** |
@@ -970,22 +973,30 @@ These are suspicions from reading, or places where nobody has looked.
 | [F1](F1-a-moved-shard-skipped-its-witness.md) | The commit that followed a moved shard could have no witness. | fixed |
 | [F2](F2-a-shard-in-two-groups-was-ignored.md) | A group that went back to before a move ignored the proof of it. | fixed |
 | [F3](F3-a-witness-crowded-out-journals.md) | In a grown store, a witness's batches could crowd out its neighbours' journals. | fixed |
+| [G63](G63-an-emptied-replica-followed-both-directories.md) | An emptied replica followed the leaders of both directories. | fixed |
 | [K10701](K10701-a-repeat-swaps-a-tasks-arguments.md) | A repeat swapped the arguments of a task that had begun. | fixed |
 | [K10702](K10702-an-overdue-reset-wiped-a-restored-actor.md) | An overdue lazy reset wiped a restored actor. | fixed |
 | [K10703](K10703-a-dropped-constant-strands-calls.md) | A dropped constant stranded sleepers and reminders. | **partly fixed** |
-| [K10704](K10704-a-restored-matchmaker-never-matches-again.md) | A restored matchmaker never matches again. | **open** |
+| [K10704](K10704-a-restored-matchmaker-never-matches-again.md) | A restored matchmaker never matched again. | fixed |
 | [K10705](K10705-the-check-passes-a-build-that-lacks-a-service.md) | `tern check` passes a build that lacks a service. | **open** |
-| [K10706](K10706-a-tasks-key-is-invalid-at-the-other-doors.md) | A Java task's key is invalid over HTTP and on a socket. | **open** |
+| [K10706](K10706-a-tasks-key-is-invalid-at-the-other-doors.md) | A Java task's key is invalid over HTTP and on a socket. | fixed |
 | [K10707](K10707-a-lazy-reminder-slept-on-once-shared.md) | A lazy reminder slept on once its actor was shared. | fixed |
 | [K10708](K10708-the-check-misses-the-newest-task.md) | `tern check` missed the sleepers of the newest task. | fixed |
 | [K10709](K10709-an-added-parameter-ends-every-presence.md) | An added parameter ends every watch of a presence. | **open** |
 | [K10710](K10710-a-restore-undid-a-reset-from-before-the-backup.md) | `restore-actor` undid a reset from before the backup. | fixed |
+| [N1](N1-a-restore-left-game-parts-at-odds.md) | A restore of one region left a board's ranks wrong, and a friendship with one side. | fixed |
 | [N10](N10-a-resent-update-takes-a-later-place.md) | An HTTP update that is sent again takes a later place. | **partly fixed** |
+| [N14](N14-full-holders-stopped-other-regions-restarts.md) | A region whose holders were full stopped every other region's restart. | fixed |
+| [N15](N15-shards-never-settle.md) | Shards never settle on machines that are starved in spells. | **open** |
+| [N16](N16-a-gated-sequencer-looks-silent.md) | Far regions accept updates without bound while the sequencer's verdicts wait for its standby. | fixed |
+| [N17](N17-standbys-were-placed-by-count.md) | Standbys were placed by count, and filled their holders' disks. | **partly fixed** |
 | [N2](N2-two-cold-starts-passed-for-one.md) | Two cold starts at one position passed for one, once in a million. | fixed |
 | [N3](N3-a-late-witness-said-nothing.md) | A late witness said nothing of the batches that the store lacked. | fixed |
+| [N36](N36-a-task-waits-unlisted-for-a-callee-that-cannot-end.md) | A task waited, unlisted, for a callee that could never end. | fixed |
 | [N4](N4-a-region-that-was-away-for-64-epochs.md) | A region that was away for 64 epochs of a shard could no longer show its loss. | fixed |
 | [N5](N5-a-read-passes-for-work.md) | A run that diverged told its work the answer of a read. | fixed |
 | [N6](N6-a-handler-swallows-a-lack-of-memory.md) | A task's handler swallowed the error that should have stopped it. | fixed |
+| [N61](N61-a-region-took-anothers-vector-for-its-own.md) | A region took another region's vector for its own. | fixed |
 | [N7](N7-beyond-its-sizes-a-view-showed-a-repeat-twice.md) | Beyond stated sizes, a view showed a repeat twice. | fixed |
 | [N8](N8-a-late-first-attempt-showed-twice-at-a-new-owner.md) | A first attempt that followed its retry to a new owner was shown twice. | fixed |
 | [N9](N9-a-confirmed-view-goes-back.md) | A confirmed view goes back. | **partly fixed** |
@@ -1004,12 +1015,16 @@ These are suspicions from reading, or places where nobody has looked.
 | [O11207](O11207-a-restore-admits-other-subjects.md) | A restore admitted a cluster that gave players other subjects. | fixed |
 | [O11209](O11209-an-erasure-goes-unlisted.md) | An erasure was not listed if a later one failed. | fixed |
 | [O11601](O11601-a-lagging-replica-passed-for-the-standby.md) | A lagging replica passed for the whole standby. | fixed |
-| [O11602](O11602-a-refusals-steps-saved-the-holder.md) | A refusal's steps saved the holder in place of its guest. | **partly fixed** |
-| [O11603](O11603-an-unconfirmed-tail-beats-the-last-backup.md) | An old disk's unconfirmed tail beats the last backup. | **partly fixed** |
-| [O11604](O11604-an-unconfirmed-move-beats-later-updates.md) | An old disk's unconfirmed move beats any number of later updates. | **partly fixed** |
+| [O11602](O11602-a-refusals-steps-saved-the-holder.md) | A refusal's steps saved the holder in place of its guest. | fixed |
+| [O11603](O11603-an-unconfirmed-tail-beats-the-last-backup.md) | An old disk's unconfirmed tail beat the last backup. | **partly fixed** |
+| [O11604](O11604-an-unconfirmed-move-beats-later-updates.md) | An old disk's unconfirmed move beat any number of later updates. | fixed |
+| [O12701](O12701-a-loss-dropped-what-only-the-spare-held.md) | A loss dropped what only the spare held, and no restore asked. | fixed |
+| [O12702](O12702-the-order-of-two-level-saves-decided.md) | Of two saves with the same version and clock, either was used. | fixed |
+| [O12703](O12703-a-board-misses-that-one-partition-was-put-back.md) | A board does not see at once that an operator has put back one of its actors. | **open** |
+| [O12704](O12704-an-erased-actors-update-passed-for-lost.md) | After a whole restore, an update that an erased actor had applied passed for lost. | **partly fixed** |
 | [S10001](S10001-a-leave-wiped-a-new-shared-actor.md) | A leave wiped a new shared actor at its heir. | fixed |
 | [S10002](S10002-large-results-make-a-view-show-an-update-twice.md) | Large results made a tentative view show an update twice. | fixed |
-| [S10003](S10003-kept-results-flood-a-thin-link.md) | Kept results flood a thin link as their actors move. | **open** |
+| [S10003](S10003-kept-results-flood-a-thin-link.md) | Kept results flood a thin link as their actors move. | fixed |
 | [V10301](V10301-two-letters-minted-one-key.md) | Two letters minted the same key. | fixed |
 | [V10302](V10302-a-clock-ahead-passed-a-shared-actors-reminder.md) | With a clock half a second off, updates passed a shared actor's reminder. | fixed |
 | [V10303](V10303-a-call-passed-reminders-after-a-trade.md) | After a trade's hold, a call ran before reminders that were due. | fixed |
@@ -1019,11 +1034,13 @@ These are suspicions from reading, or places where nobody has looked.
 | [X10401](X10401-a-dead-gateways-players-shut-the-region-out.md) | A dead gateway's players shut the region out. | fixed |
 | [X10402](X10402-an-overloaded-lobby-serves-nothing.md) | An overloaded lobby served nothing, long after the surge. | fixed |
 | [X10403](X10403-dials-keep-a-restarted-region-out-of-service.md) | Dials keep a restarted region out of service. | fixed |
-| [X10404](X10404-verdicts-stand-still-after-a-cut-has-healed.md) | Verdicts stand still after a cut has healed. | **open** |
+| [X10404](X10404-verdicts-stand-still-after-a-cut-has-healed.md) | Verdicts stand still after a cut has healed. | **partly fixed** |
 | [X11701](X11701-two-short-pauses-fail-calls-at-once.md) | The second of two short pauses fails calls at once. | fixed |
 | [X11702](X11702-a-slow-node-abroad-kept-players-present.md) | A slow node in another region kept players present. | fixed |
 | [X11703](X11703-refusals-of-some-calls-shut-out-the-rest.md) | Refusals of some calls shut out the other callers of that method. | fixed |
-| [X11704](X11704-a-restart-in-a-cut-leaves-no-tentative-view.md) | A copy that restarts with a gap in its keys serves no tentative call in the cut. | **open** |
+| [X11704](X11704-a-restart-in-a-cut-leaves-no-tentative-view.md) | A copy that restarts with a gap in its keys serves no tentative call in the cut. | **partly fixed** |
+| [X12001](X12001-cheap-updates-closed-no-window.md) | A lobby of cheap updates collapsed, since its gateways never held back. | fixed |
+| [X12002](X12002-every-node-chose-guests-founders-again-and-again.md) | Every node of a large region chose its guests' founders three times a second. | fixed |
 
 ## Other names of the same bugs
 

@@ -1,5 +1,7 @@
 # S10003. Kept results flood a thin link as their actors move
 
+**Fixed.**
+
 **Found by** a test of the core from outside.
 
 **Showed** 100 actors each kept 20 results of 20 KB, and their region left over a link of 20 Mbit/s. Over 90% of the calls to a bystander across that link failed, in three runs of three, and the leave took 55 to 62 s.

@@ -61,3 +61,5 @@ The likeliest cause is the burst on a full link as the gate opens, which used to
 **Cost** While a region's gate holds for over 3 s, every call that asks to move an actor out of it is refused. Before, a few of those moves ended late. A region that restarts a node gives up slow holders as soon as one that does not.
 
 **Tests** `LongLagTest`, and the three cases of `SlowShippingTest` about moves. Each failed before, the first for the host of shard 0.
+
+**At full size** [A kill of the leader of the lobby's group](../where-time-goes.md#the-sixth-run) left its successor's shipping up to 3.9 s behind for 40 s, and 4,090 calls failed. Send buffers of only 4 MB are the likely cause.

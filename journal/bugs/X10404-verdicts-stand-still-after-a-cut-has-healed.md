@@ -1,6 +1,6 @@
 # X10404. Verdicts stand still after a cut has healed
 
-**Narrowed, and open** where most of the log stays alive.
+**Partly fixed.** It is open where most of the log stays alive.
 
 **Found by** a test of the system at its limits, from outside. It is [KN21](KN21-with-750000-updates-a-second-22-million-queued.md) at a small scale, with no slow disk.
 
