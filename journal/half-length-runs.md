@@ -1,7 +1,12 @@
 # The peak and the lobby against earlier releases
 
-Each commit took turns with a release on 32 AMD EPYC cores that ran nothing else, three times each, with no run to warm up. [The results](../docs/results.md#against-the-last-release) have the peak's command. The lobby's is the same, with `lobby.toml` and `--scale 0.5`.
+Each commit took turns with a release on 32 AMD EPYC cores that ran nothing else, three times each, with no run to warm up. The peak's command is below. The lobby's is the same, with `lobby.toml` and `--scale 0.5`.
 All times in the workloads were halved. "Waited" is how many CPU-seconds the machine waited for its hypervisor, of 8,000 to 16,000. No run that ended broke a rule of safety.
+
+```sh
+awk '/^(duration_s|at_s|for_s|recover_s) = /{$3=int(($3+1)/2)} 1' workloads/peak.toml > peak.toml
+./tern bench peak.toml --scale 0.1
+```
 
 ## The peak at 0.1, before any work on speed
 
