@@ -99,6 +99,7 @@ The *starting design* that some pages depart from was a plan made before the cod
 
 - [The hops of a call](commit-hops.md)
 - [What a beat costs](cost-of-a-beat.md)
+- [Every timing beside the last release](timings.md)
 - [The beat between machines](far-beat.md)
 - [One working loop a node, and spares](spare-loops.md), which was taken out
 - [Loading: a new name in one read of memory](loading.md)

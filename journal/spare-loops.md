@@ -80,7 +80,7 @@ With the later change that sends a commit early to another node's leader, syncs 
 The last two of those pairs had carrying. A costly turn of a hot actor that has no loop of its own now also delays twice as many calls.
 
 With all of those changes, `players.toml` was no worse, but `failover.toml` still was, in two rounds beside `73e3d2378`. It missed 34 and 9 windows against 2 and 4, and the longest waits in the pause, the kill and the power loss were longer by 0.04 to 0.7 s.
-The longer beat without spares had missed fewer windows than that release. Why they stayed worse is not traced.
+The longer beat without spares had missed fewer windows than that release. Why they stayed worse is not traced. Without spares the windows are as in the release, but [the longest waits were still longer](timings.md), so those may have another cause.
 
 [At full size](where-time-goes.md#the-sixth-run) the nodes of the busiest region had spilled by the peak, and both their loops were about 40% busy. So the saving is least where most calls are.
 

@@ -37,7 +37,7 @@ Wire 9, disk 9 and backup 8 are unreleased, and may still change. No data of the
 
 ## Measured
 
-[The timings](timings.md) have every run in turn with `73e3d2378`, and [the sixth run](where-time-goes.md#the-sixth-run) and [the runs at scale](limits-at-scale.md) those on separate machines.
+[The timings](timings.md) have every run beside or in turn with `73e3d2378`, and [the sixth run](where-time-goes.md#the-sixth-run) and [the runs at scale](limits-at-scale.md) those on separate machines.
 The rest was on one machine, which was up to five times overloaded, unless said.
 
 | what | result | goal |
@@ -49,9 +49,11 @@ The rest was on one machine, which was up to five times overloaded, unless said.
 | Fresh seeds of `TurnGateTest`, `TaskRacesTest`, `WorkMarksTest` and `--kind copies` | 2,000 each passed, each before later changes to the same code | thousands, on the last code |
 | Fresh seeds of `BegunTasksTest` | 1,350 passed | the same |
 | Fresh seeds of all kinds, and of `--kind recovery` | 400 and 150 passed, before the fixes of views, epochs and erasures. Those had 60 to 400 each, and N9 and N10 only 16 | the same |
+| The benchmark of four nodes, beside `73e3d2378` | 0.73 of its CPU a call, and 0.76 with standbys | 0.6 |
+| `failover.toml`, one round beside it | As many seconds lost, but the longest wait was longer in all four faults. That is not traced | no worse |
 | The first verdict after a cut ([X10404](bugs/X10404-verdicts-stand-still-after-a-cut-has-healed.md)) | 10 s in five regions, once, where the least is 6. 26 s in `./tern bugs X10404`, where it was 102 and the least is 17 | 10 s |
 | Fresh seeds after the changes for speed and standbys | About 3,000 in all, each on its author's code and none on the last. Two failed: see [Unexplained](#unexplained) | thousands, on the last code |
-| `./tern test`, on `9ebe44400` | CIRESULT | none fails; 1,500 s |
+| `./tern test`, on `9ebe44400` | 7,068 passed and 3 failed, in 1,769 s. Two were `SocketTest`'s, and one was a marked case of M3 that now passes. The whole has not run since those two classes were dealt with | none fails; 1,500 s |
 
 ## Promises and checks that changed
 
@@ -61,6 +63,7 @@ The rest was on one machine, which was up to five times overloaded, unless said.
 - `StarvedPresenceTest` first allowed 25 s for a leave, and now 38 s. It bounds no lateness closely.
 - A handover to a resident is a new alarm, which fails a seed.
 - `LeaderBesideHostsTest` no longer judges a hand-over that begins within 10 ms of its successor's death, since that one had already agreed. One timing of ten had shifted there. Most timings must still be judged. A review found it nearly as strict: it does not check that the successor had answered.
+- **`SocketTest` runs with no cluster beside it again,** after it failed twice. That is looser, and nobody else has checked it.
 - The throttle may now refuse in a surge after a cut, and while a standby catches up. The promises say so. That is what makes a backlog shrink, and it is a new condition there.
 - A keyed update may wait 750 ms after a move, where the limits said 250. That is the price of [N10](bugs/N10-a-resent-update-takes-a-later-place.md).
 - The exceptions for N9 and N10 are narrower, and not gone.
@@ -72,7 +75,8 @@ The rest was on one machine, which was up to five times overloaded, unless said.
 ## Not run
 
 - `./tern promises` and `./tern audit`. The peak and the lobby at full size without spare loops, which both runs had. A load that breaks a region. The new code's duplicates have not been gone through, and six changed files have over 600 lines.
-- What is left of K9601, L9 and N15 has no marked case. KN26, KN27 and T9001 had no attempt that helped.
+- The half-length peak in turn with `73e3d2378`, and `players.toml` on the last code. The last timings ran side by side, and not in turn. `tests/runner/seconds.txt` is stale.
+- What is left of K9601, M3, L9's failovers and N15 has no marked case. KN26, KN27 and T9001 had no attempt that helped.
 - A cold start with millions of actors under load, a wiped standby under load, and an hour of pooled keys.
 - On real processes: a promotion in the middle of a pruned run, a throttle behind a shut gate, `tern lose --stopped`, N9 and N10.
 - The planted bugs of N61, G63 and of steady values. X12002 and KN32 have none.
@@ -90,8 +94,8 @@ The rest was on one machine, which was up to five times overloaded, unless said.
 - In a record of 145,000 answers on an overloaded machine, three leaves were late and several hundred calls failed. Nothing confirmed was lost. One restore was 109 gold short, beside dead letters that were not counted.
 - `--kind calls` with seed 7300203 or 734002 broke `DeclinedIsNeverApplied`, on the code of their day. The simulated network repeats a call and drops its first answer, and the twin is refused as too late. TCP does not do that. `DuplicatedCalls` should wait until that answer has arrived.
 - Three of 40 fresh seeds of `HotActorAfterCutTest` miss its bound by under a second. `HotActorOverloadTest` sheds a few calls after its surge on another seed.
-- Why failovers were worse with [spare loops](spare-loops.md).
-- `SocketTest` fails on an overloaded machine.
+- Why failovers missed more windows with [spare loops](spare-loops.md), and why their longest waits are longer without them too.
+- `SocketTest` failed beside other clusters, though nothing else ran on the machine. What stalled its node is not traced.
 - N23, N28 and KN30 were not traced.
 
 ## Leads

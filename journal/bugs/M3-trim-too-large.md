@@ -19,3 +19,5 @@ The shard then fails, and is loaded again. If the batch overflowed just as it wa
 **Found by** The reviewers of `675720e5`.
 
 **Test of what is left** `LostRegionsVerdictsTest#norDoTheirHandovers` is marked as expected to fail. A region leaves with 40 backlogs of 2 MB, and its node is paused for 1.5 s while its heir takes them. Without the pause it passes.
+
+**Its marked case** `LostRegionsVerdictsTest.norDoTheirHandovers` now passes, and is no longer marked. Handovers take their turns on the link, so in that timing they no longer end together. Nothing bounds that commit, and what is left has no marked case.

@@ -17,7 +17,6 @@ import dev.tern.testkit.world.World;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Verdicts that a lost region never took are deleted, which may be more than one commit holds. */
 final class LostRegionsVerdictsTest {
@@ -43,7 +42,6 @@ final class LostRegionsVerdictsTest {
 
   /** The leaver is paused, so it hears all at once that its heir has them. */
   @Test
-  @ExpectedToFail("M3")
   void norDoTheirHandovers() {
     leaveWithAPause();
 
