@@ -75,7 +75,7 @@ The rest was on one machine, which was up to five times overloaded, unless said.
 ## Not run
 
 - `./tern promises` and `./tern audit`. The peak and the lobby at full size without spare loops, which both runs had. A load that breaks a region. The new code's duplicates have not been gone through, and six changed files have over 600 lines.
-- The half-length peak in turn with `73e3d2378`, and `players.toml` on the last code. The last timings ran side by side, and not in turn. `tests/runner/seconds.txt` is stale.
+- The half-length peak in turn with `73e3d2378`, and `players.toml` on the last code. The last timings ran side by side, and not in turn. `tests/runner/seconds.txt` is stale, and the manual is about 100 words over its limit.
 - What is left of K9601, M3, L9's failovers and N15 has no marked case. KN26, KN27 and T9001 had no attempt that helped.
 - A cold start with millions of actors under load, a wiped standby under load, and an hour of pooled keys.
 - On real processes: a promotion in the middle of a pruned run, a throttle behind a shut gate, `tern lose --stopped`, N9 and N10.
@@ -95,7 +95,7 @@ The rest was on one machine, which was up to five times overloaded, unless said.
 - `--kind calls` with seed 7300203 or 734002 broke `DeclinedIsNeverApplied`, on the code of their day. The simulated network repeats a call and drops its first answer, and the twin is refused as too late. TCP does not do that. `DuplicatedCalls` should wait until that answer has arrived.
 - Three of 40 fresh seeds of `HotActorAfterCutTest` miss its bound by under a second. `HotActorOverloadTest` sheds a few calls after its surge on another seed.
 - Why failovers missed more windows with [spare loops](spare-loops.md), and why their longest waits are longer without them too.
-- `SocketTest` failed beside other clusters, though nothing else ran on the machine. What stalled its node is not traced.
+- `SocketTest` failed beside other clusters, though nothing else ran on the machine. What stalled its node is not traced. It passed once beside five of the same neighbours in a JVM of its own, so suspect the classes that share its JVM.
 - N23, N28 and KN30 were not traced.
 
 ## Leads
