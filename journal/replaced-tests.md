@@ -12,9 +12,8 @@ Each was changed after it had failed.
 | --- | --- | --- |
 | `CutOffRegionServes` | While a region's store is in trouble, and for 4 s after, a refusal is excused if the store has had a cold start since the copy last served. Before, that took a new epoch within those 4 s. So a shard that is slow to open between two outages now passes. [T9401](bugs/T9401-failures-that-were-not-mended.md) has the seed. | Only a change of the product, so that copies serve on through a cold start. The old check demanded more than was built: `c06151e8` says too that a cold start ends every epoch. But the promises did not list that refusal, and now do. |
 | `SimulationTest`'s coverage | It no longer asks that a seed have work done again. By reading, only [a bug](bugs/E9501-a-run-that-diverged-did-logged-work-again.md) had led there. | Seeds with logs of older formats. |
-| `SocketTest` | No other cluster runs beside it. Its cases and limits are unchanged. A burst of 300 updates ran out of time in two whole runs in a row, one of them on a machine that ran nothing else. Alone it takes 0.3 s cold and 0.05 s warm, as before. | Finding what stalled its node for a second, which is not traced ([L9](bugs/L9-late-answers-at-a-restart-and-in-a-flood.md)). |
 
-The script of `StoreRegressionTest` that forked is back unchanged, and passes since the fix of [T9601](bugs/T9601-a-test-kept-an-owner-of-a-lost-epoch.md).
+`SocketTest` runs beside other clusters again. The script of `StoreRegressionTest` that forked is back unchanged, and passes since the fix of [T9601](bugs/T9601-a-test-kept-an-owner-of-a-lost-epoch.md).
 
 The four that this page called looser at `178e68d5d` are strict again, and so is a later one.
 

@@ -53,7 +53,7 @@ The rest was on one machine, which was up to five times overloaded, unless said.
 | `failover.toml`, one round beside it | As many seconds lost, but the longest wait was longer in all four faults. That is not traced | no worse |
 | The first verdict after a cut ([X10404](bugs/X10404-verdicts-stand-still-after-a-cut-has-healed.md)) | 10 s in five regions, once, where the least is 6. 26 s in `./tern bugs X10404`, where it was 102 and the least is 17 | 10 s |
 | Fresh seeds after the changes for speed and standbys | About 3,000 in all, each on its author's code and none on the last. Two failed: see [Unexplained](#unexplained) | thousands, on the last code |
-| `./tern test`, on `9ebe44400` | 7,068 passed and 3 failed, in 1,769 s. Two were `SocketTest`'s, and one was a marked case of M3 that now passes. The whole has not run since those two classes were dealt with | none fails; 1,500 s |
+| `./tern test`, on `9ebe44400` | 7,068 passed and 3 failed, in 1,769 s. Two were `SocketTest`'s, and one was a marked case of M3 that now passes. That mark is off, and the whole has not run since | none fails; 1,500 s |
 
 ## Promises and checks that changed
 
@@ -63,7 +63,7 @@ The rest was on one machine, which was up to five times overloaded, unless said.
 - `StarvedPresenceTest` first allowed 25 s for a leave, and now 38 s. It bounds no lateness closely.
 - A handover to a resident is a new alarm, which fails a seed.
 - `LeaderBesideHostsTest` no longer judges a hand-over that begins within 10 ms of its successor's death, since that one had already agreed. One timing of ten had shifted there. Most timings must still be judged. A review found it nearly as strict: it does not check that the successor had answered.
-- **`SocketTest` runs with no cluster beside it again,** after it failed twice. That is looser, and nobody else has checked it.
+- A review found `DeclinedIsNeverApplied` stricter, and `TentativeViews` too but for one corner. If every call of an update was refused and its viewer also heard it tentative, the views are judged from its first call. Whether a seed can reach that is not known.
 - The throttle may now refuse in a surge after a cut, and while a standby catches up. The promises say so. That is what makes a backlog shrink, and it is a new condition there.
 - A keyed update may wait 750 ms after a move, where the limits said 250. That is the price of [N10](bugs/N10-a-resent-update-takes-a-later-place.md).
 - The exceptions for N9 and N10 are narrower, and not gone.
@@ -95,7 +95,7 @@ The rest was on one machine, which was up to five times overloaded, unless said.
 - `--kind calls` with seed 7300203 or 734002 broke `DeclinedIsNeverApplied`, on the code of their day. The simulated network repeats a call and drops its first answer, and the twin is refused as too late. TCP does not do that. `DuplicatedCalls` should wait until that answer has arrived.
 - Three of 40 fresh seeds of `HotActorAfterCutTest` miss its bound by under a second. `HotActorOverloadTest` sheds a few calls after its surge on another seed.
 - Why failovers missed more windows with [spare loops](spare-loops.md), and why their longest waits are longer without them too.
-- `SocketTest` failed beside other clusters, though nothing else ran on the machine. What stalled its node is not traced. It passed once beside five of the same neighbours in a JVM of its own, so suspect the classes that share its JVM.
+- **`SocketTest` failed in the last two whole runs,** the second on a machine that ran nothing else. A burst of 300 updates ran out of time, where it takes 0.3 s cold and 0.05 s warm. It passed alone, beside five of the same neighbours, and after `TernNodeTest` on four cores. What stalled its node is not traced, and the test is unchanged.
 - N23, N28 and KN30 were not traced.
 
 ## Leads

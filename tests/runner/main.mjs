@@ -46,8 +46,8 @@ const USAGE = `Usage: ./tern test                    builds, and runs every test
 
 /** On two cores, the longest of these gets a part of one. */
 const VIRTUAL_TIME_LIMIT_MS = 80 * 60_000;
-/** No other cluster runs beside these. The tutorial and the sockets retry no call, and the audit's callers never catch up once they are starved. */
-const RUN_ALONE = new Set(['TutorialIT', 'SocketTest', 'quick-audit']);
+/** No other cluster runs beside these. The tutorial retries no call, and the audit's callers never catch up once they are starved. */
+const RUN_ALONE = new Set(['TutorialIT', 'quick-audit']);
 const SLOWEST_SHOWN = 15;
 /** A class in real time that takes longer is split by its cases, if it can be. In virtual time, the long ones have threads. */
 const PART_S = 150;
